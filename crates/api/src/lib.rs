@@ -78,7 +78,7 @@ pub use query::{
     Access, AccessPage, HeldGrant, HoldersQuery, LeftOut, NameKind, NamesPage, NamesQuery,
     PeopleRequest, PermissionsQuery, Person, TOO_LONG,
 };
-pub use receipt::{ChangesReply, Covered, Finding, Miss, Receipt, WriteVerdict};
+pub use receipt::{ChangesReply, Covered, Finding, Miss, Receipt, Unseen, WriteVerdict};
 pub use rights::{
     Administrator, Administrators, MAX_SCOPES, RevokeCertificateRequest, RightsRequest, TokenReply,
     TokenRequest,

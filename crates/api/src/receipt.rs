@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 
 use crate::{Because, Change, Grant, HoldsReceipt, Name, StoreName, Timestamp, Ulid, WriteReply};
 
-/// The most misses that a receipt spells out.
+/// The most misses, and the most unseen effects, that a receipt spells out.
 const MAX_MISSES: usize = 100;
 
 /// The reply of `POST /v1/changes`.
@@ -134,6 +134,9 @@ pub struct Receipt {
     /// Every change that was not followed to its end, for whatever reason. It may belong in the
     /// lists above. If a `suspend` is here, `people_reached` is a minimum.
     pub unchecked: Vec<u32>,
+    /// The first 100 of those whose effect depends on what applications bring to their checks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unseen: Vec<Unseen>,
     /// The removals and lock-outs that are unchecked, reached nobody or missed, and the changes that
     /// may have let somebody in as a side effect.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -156,6 +159,18 @@ pub struct Miss {
     pub change: u32,
     /// The change that would have had an effect.
     pub meant: Change,
+}
+
+/// A change that is unverified because no node can see how applications check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unseen {
+    /// The change's index.
+    pub change: u32,
+    /// The store of those checks.
+    pub store: StoreName,
+    /// A supplied relation, as `type#relation`, through which rows may still give the access.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub supplied: Option<String>,
 }
 
 /// A change that did not have the effect that it suggests.
@@ -200,6 +215,16 @@ impl Receipt {
     pub fn note_miss(&mut self, change: u32, meant: Change) {
         if self.missed.len() < MAX_MISSES {
             self.missed.push(Miss { change, meant });
+        }
+    }
+
+    /// Makes a change unchecked and unverified, and says why while there is room.
+    pub fn note_unseen(&mut self, unseen: Unseen) {
+        self.unchecked.push(unseen.change);
+        self.unverified.push(unseen.change);
+        if self.unseen.len() < MAX_MISSES && self.unseen.iter().all(|it| it.change != unseen.change)
+        {
+            self.unseen.push(unseen);
         }
     }
 

@@ -18,7 +18,7 @@ pub(crate) mod proof;
 mod queries;
 mod remains;
 mod rewrites;
-mod supply;
+pub(crate) mod supply;
 mod tuple;
 
 use std::collections::BTreeSet;

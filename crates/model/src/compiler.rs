@@ -4,6 +4,7 @@
 //! Nodes compile a model again whenever they replay it, so what is valid here must stay valid. A
 //! stricter rule belongs before the log.
 
+mod bounds;
 mod comparison;
 mod conditions;
 mod json;
@@ -16,6 +17,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+pub use self::bounds::Leaf;
 pub use self::comparison::Populated;
 pub use self::json::Rewrite;
 pub use self::readers::{Reader, Readers};

@@ -17,7 +17,7 @@ mod unanswerable;
 
 #[cfg(feature = "compiler")]
 pub use compiler::{
-    BadModel, Definition, Label, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan, Populated,
+    BadModel, Definition, Label, Leaf, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan, Populated,
     Reader, Readers, Rewrite,
 };
 pub use condition::{Condition, Kind, Parameter, Type};

@@ -220,9 +220,10 @@ fn footprint(receipt: Option<&Receipt>) -> usize {
     };
     let findings = still_allowed.iter().chain(still_denied).chain(&receipt.now_allowed);
     let missed = receipt.missed.iter().flat_map(serde_json::to_vec).map(|json| 4 * json.len());
-    let missed: usize = missed.sum();
+    let unseen = receipt.unseen.iter().flat_map(serde_json::to_vec).map(|json| 2 * json.len());
+    let notes: usize = missed.chain(unseen).sum();
     LEAST_FOOTPRINT
         + 4 * indices
-        + missed
+        + notes
         + findings.map(|it| size_of::<Finding>() + path(it)).sum::<usize>()
 }

@@ -58,6 +58,7 @@ export function receipt(reply, changes) {
         `${count(unchecked.length, "change")} could not be followed to the end. `,
         "Access may remain, or may be given, beyond what is said here.",
       ),
+    warn("It depends on the applications", reply.unseen ?? [], unseen),
     (reply.also_covered ?? [])
       .slice(0, LISTED)
       .map((it) => h("p", subject(it.change), " also covers ", subjectLink(it.subject), ".")),
@@ -100,6 +101,14 @@ function meant({ meant: { op, store, ...change } }) {
   const fields = ["subject", "user", "action", "relation", "resource", "object", "group", "parent"];
   const names = fields.filter((it) => it in change).map((it) => name(change[it]));
   return [h("code", op), " ", joined(names, " "), store ? [" in the store ", name(store)] : ""];
+}
+
+/** @param {{store: string, supplied?: string}} reason */
+function unseen({ store, supplied }) {
+  return [
+    ["In the store ", name(store), ", rows may still give access through ", name(supplied)],
+    ". Look at the application's rows, or suspend the person.",
+  ];
 }
 
 function lifts({ check, because }, subject, tense) {

@@ -7,6 +7,7 @@
 mod grants;
 mod inquiry;
 mod members;
+mod rows;
 mod ways;
 
 use std::rc::Rc;
@@ -17,6 +18,7 @@ use inforce_index::relate::{self, Scope, Source};
 use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Object, Readers, Tuple, User};
 
+use self::rows::Leaves;
 use super::Unchecked;
 use super::claims::{Claim, Intent};
 use super::overlay::Overlay;
@@ -54,6 +56,8 @@ struct Judge<'a> {
     paths: Paths<'a>,
     /// By model, by label, and by the definition that its tuples are followed to.
     readers: HashMap<(u64, Id, Option<usize>), Option<Rc<Readers>>>,
+    /// By model, if it has a supplied relation.
+    leaves: HashMap<u64, Option<Rc<Leaves>>>,
     model_bytes_left: usize,
     receipt: &'a mut Receipt,
 }
@@ -74,6 +78,7 @@ pub(super) fn follow_tuples(
     settle(&mut judge, ops, claims.iter_mut().filter(|it| !it.restricts));
     if !state.stores.by_id.is_empty() {
         Judge::new([before, state], STEPS, receipt).grants(ops);
+        Judge::new([before, state], STEPS, receipt).offboardings(ops);
     }
 }
 
@@ -143,7 +148,8 @@ impl<'a> Judge<'a> {
         state.allow_steps(steps);
         let paths = Paths::new(state);
         let readers = HashMap::default();
-        Self { state, before, paths, readers, model_bytes_left: MODEL_BYTES, receipt }
+        let leaves = HashMap::default();
+        Self { state, before, paths, readers, leaves, model_bytes_left: MODEL_BYTES, receipt }
     }
 
     fn no_such_tuple(&mut self, change: u32, key: TupleKey<'_>) -> Result<(), Unchecked> {

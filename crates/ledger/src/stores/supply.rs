@@ -75,7 +75,7 @@ impl Ledger {
 }
 
 /// The `type#relation` of a label.
-pub(super) fn relation_of(label: &str) -> &str {
+pub(crate) fn relation_of(label: &str) -> &str {
     label.split_once('@').map_or(label, |(relation, _)| relation)
 }
 

@@ -1,7 +1,8 @@
 //! Puts a receipt into words: a summary, and a warning for each way in which a write fell short.
 
 use inforce_api::{
-    Because, Change, ChangesReply, Finding, Grant, HoldsReceipt, Miss, Receipt, WriteVerdict,
+    Because, Change, ChangesReply, Finding, Grant, HoldsReceipt, Miss, Receipt, Unseen,
+    WriteVerdict,
 };
 
 use crate::output::{count, harmless};
@@ -107,7 +108,19 @@ fn of_changes(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {
     };
     warnings.add("not verified: access may remain, or may have been given", unchecked(true));
     warnings.add("its effect on people's access was not checked", unchecked(false));
+    for unseen in receipt.unseen.iter().take(SHOWN) {
+        warnings.add(&of_unseen(unseen), [bare(&unseen.change)].into_iter());
+    }
     warnings.lines
+}
+
+fn of_unseen(Unseen { store, supplied, .. }: &Unseen) -> String {
+    let store = harmless(store);
+    format!(
+        "rows may still give access through {} in the store {store}, which no node can see: look \
+         at the application's rows, or use `inforce suspend`",
+        harmless(supplied.as_deref().unwrap_or("a supplied relation"))
+    )
 }
 
 fn no_receipt(reply: &ChangesReply) -> Option<&'static str> {

@@ -23,18 +23,18 @@ const READS_PER_FOLLOWED: usize = 128;
 const GROWTH: usize = 8;
 
 /// The relations that lead from a tuple's user to its object.
-const NAMING: [Relation; 2] = [Relation::Objects, Relation::Shares];
+pub(super) const NAMING: [Relation; 2] = [Relation::Objects, Relation::Shares];
 
 /// The reads for telling whether a removal that could not be checked can have lifted a block.
 const BLOCK_STEPS: usize = 1_000;
 
 /// What is asked about a tuple that a change wrote, or asked to remove.
 #[derive(Clone, Copy)]
-struct Inquiry<'a> {
-    change: u32,
-    store: &'a Store,
+pub(super) struct Inquiry<'a> {
+    pub(super) change: u32,
+    pub(super) store: &'a Store,
     scope: Scope<'a>,
-    model: &'a Model,
+    pub(super) model: &'a Model,
     fate: Fate,
     /// No model says whether a relation that is only ever subtracted is a block, or a permission too.
     is_only_subtracted: bool,
@@ -43,7 +43,7 @@ struct Inquiry<'a> {
     /// Whether to follow the tuple to other objects.
     goes_on: bool,
     /// The tuple's user, or else somebody in that userset.
-    user: User<'a>,
+    pub(super) user: User<'a>,
     /// If it is the latter, only the relations that subtract the tuple are of interest.
     is_member: bool,
 }
@@ -60,23 +60,31 @@ enum Fate {
 
 /// How far an inquiry has got.
 #[derive(Default)]
-struct Progress {
+pub(super) struct Progress {
     /// The relations that have moved, and that count on other objects.
     onward: VecDeque<Moved>,
-    seen: HashSet<Moved>,
+    pub(super) seen: HashSet<Moved>,
     /// A relation subtracts the tuple, whose user stands for many people.
     blocks_many: bool,
     /// It has kept to its user's ways, which are not those of a userset's members.
-    is_narrowed: bool,
+    pub(super) is_narrowed: bool,
     is_doubtful: bool,
 }
 
 /// A relation on an object, and whether it subtracts the inquiry's tuple.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Moved {
+pub(super) struct Moved {
     object: Id,
-    definition: usize,
-    subtracts: bool,
+    pub(super) definition: usize,
+    pub(super) subtracts: bool,
+}
+
+impl Inquiry<'_> {
+    /// Whether its user is meant to lose a relation that reads the tuple, or `subtracts` it.
+    pub(super) fn takes(&self, subtracts: bool) -> bool {
+        let is_written = self.fate == Fate::Written;
+        is_written == subtracts && (subtracts || !(self.is_member || self.is_only_subtracted))
+    }
 }
 
 impl Fate {
@@ -307,6 +315,7 @@ impl Judge<'_> {
         }
         if inquiry.goes_on {
             self.follow_onward(inquiry, readers, &mut progress)?;
+            self.follow_to_rows(inquiry, &progress)?;
         }
         Ok(progress)
     }

@@ -13,7 +13,7 @@ use crate::stores::proof::spelling;
 use crate::stores::{Mirror, Model, walk};
 
 /// Every user from whom tuples lead up to `object`, by the labels that `definition` depends on.
-/// That includes all who have that relation on it. It fails at a wildcard.
+/// That includes all who have that relation on it. It fails at a wildcard, and if rows may name some.
 pub(super) fn members(
     state: &Overlay<'_>,
     model: &Model,
@@ -24,6 +24,7 @@ pub(super) fn members(
     unchecked_if(state.is_exhausted())?;
     let labels = walk::labels_below(model.plan(), definition as u32);
     let labels = HashSet::from_iter(labels.map(|it| Id(model.labels[it as usize])));
+    unchecked_if(labels.iter().any(|it| state.stores.labels[&it.0].is_supplied))?;
     let mut members = BTreeSet::new();
     let mut seen = HashSet::from_iter([object]);
     let mut unvisited = vec![object];

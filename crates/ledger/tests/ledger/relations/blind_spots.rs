@@ -137,9 +137,31 @@ fn known_issue_a_staff_number_with_swapped_digits_is_verified() {
     assert!(!passes, "a change for nobody's number is verified");
 }
 
+/// Each of Ana's other tuples is there or not, and the row may link to either ward, or to both.
 #[test]
-#[should_panic(expected = "verified, although her rows still let her in")]
-fn known_issue_offboarding_the_author_of_a_row_is_verified() {
+fn a_change_on_a_ward_is_verified_exactly_if_no_row_of_that_ward_can_let_her_in() {
+    let others = ["user:ana treats chart:1", "user:ana author chart:1", "user:ana nurse ward:3"];
+    let rows = [json!({"ward": ["ward:2"]}), json!({"ward": ["ward:2", "ward:3"]})];
+    for (op, tuple) in
+        [("delete_tuple", "user:ana nurse ward:2"), ("write_tuple", "user:ana barred ward:2")]
+    {
+        for chosen in 0..1 << others.len() {
+            let reader = "chart#reader: treats or nurse/ward but barred/ward or author";
+            let mut node = clinic(&[reader], &["user:ana nurse ward:2"]);
+            let tuples = others.iter().enumerate().filter(|it| chosen >> it.0 & 1 == 1);
+            node.write(tuples.map(|it| it.1)).unwrap();
+            supply(&mut node, "chart#ward");
+            let receipt = node.receipt(json!([change(op, tuple)]));
+            let reads = rows.iter().any(|links| reads_row(&node, links.clone()));
+            assert_eq!(receipt.verdict() == Verified, !reads, "{op} {chosen}");
+            let supplied = receipt.unseen.first().and_then(|it| it.supplied.as_deref());
+            assert_eq!(supplied, reads.then_some("chart#ward"));
+        }
+    }
+}
+
+#[test]
+fn offboarding_the_author_of_a_row_is_unverified() {
     let mut node = clinic(&["chart#reader: author"], &["user:ana nurse ward:2"]);
     supply(&mut node, "chart#author");
     let passes = is_verified(&mut node, json!({"op": "revoke_all", "subject": "ana"}));
@@ -148,8 +170,7 @@ fn known_issue_offboarding_the_author_of_a_row_is_verified() {
 }
 
 #[test]
-#[should_panic(expected = "verified, although she still reads a row of that ward")]
-fn known_issue_a_supplied_link_hides_the_access_that_a_removal_leaves() {
+fn a_supplied_link_hides_no_access_that_a_removal_leaves() {
     let mut node = clinic(&[], &["user:ana nurse ward:2", "user:ana treats chart:1"]);
     supply(&mut node, "chart#ward");
     let passes = is_verified(&mut node, change("delete_tuple", "user:ana nurse ward:2"));

@@ -236,14 +236,17 @@ fn lifting_a_block_that_reaches_only_rows_is_never_verified() {
     node.write(["team:night#member barred ward:9", "user:ana member team:night"]).unwrap();
     node.supply("supply", "chart#ward").unwrap();
     for _ in 0..2 {
-        for (tuple, verdict) in [
-            ("user:ana barred ward:13", WriteVerdict::Unverified),
-            ("user:ana member team:night", WriteVerdict::Unverified),
-            ("user:ana member team:day", WriteVerdict::Verified),
-            ("user:ana nurse ward:9", WriteVerdict::Verified),
+        for (tuple, lifts) in [
+            ("user:ana barred ward:13", true),
+            ("user:ana member team:night", true),
+            // A chart that she treats may be of the ward that she leaves.
+            ("user:ana member team:day", false),
+            ("user:ana nurse ward:9", false),
         ] {
             let receipt = node.receipt(json!([change("delete_tuple", tuple)]));
-            assert_eq!(receipt.verdict(), verdict, "{tuple}");
+            assert_eq!(receipt.verdict(), WriteVerdict::Unverified, "{tuple}");
+            assert_eq!(receipt.now_allowed.len(), usize::from(lifts), "{tuple}");
+            assert!(lifts || receipt.unseen.len() == 1, "{tuple}");
             node.write([tuple]).unwrap();
         }
         node.restart();
