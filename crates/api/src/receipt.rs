@@ -171,6 +171,9 @@ pub struct Unseen {
     /// A supplied relation, as `type#relation`, through which rows may still give the access.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub supplied: Option<String>,
+    /// An older model that checks may pin, under which the change may leave access or give it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub model: Option<Ulid>,
 }
 
 /// A change that did not have the effect that it suggests.

@@ -103,8 +103,14 @@ function meant({ meant: { op, store, ...change } }) {
   return [h("code", op), " ", joined(names, " "), store ? [" in the store ", name(store)] : ""];
 }
 
-/** @param {{store: string, supplied?: string}} reason */
-function unseen({ store, supplied }) {
+/** @param {{store: string, supplied?: string, model?: string}} reason */
+function unseen({ store, supplied, model }) {
+  if (model) {
+    return [
+      ["In the store ", name(store), ", this may not hold for checks that pin the older model "],
+      [name(model), ". Retire that once no application needs it."],
+    ];
+  }
   return [
     ["In the store ", name(store), ", rows may still give access through ", name(supplied)],
     ". Look at the application's rows, or suspend the person.",

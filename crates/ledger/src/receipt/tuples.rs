@@ -7,6 +7,7 @@
 mod grants;
 mod inquiry;
 mod members;
+mod pinned;
 mod rows;
 mod ways;
 
@@ -18,6 +19,7 @@ use inforce_index::relate::{self, Scope, Source};
 use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Object, Readers, Tuple, User};
 
+use self::pinned::{Achieved, Effect};
 use self::rows::Leaves;
 use super::Unchecked;
 use super::claims::{Claim, Intent};
@@ -59,6 +61,12 @@ struct Judge<'a> {
     /// By model, if it has a supplied relation.
     leaves: HashMap<u64, Option<Rc<Leaves>>>,
     model_bytes_left: usize,
+    /// Finding out walks all of a subject's removed tuples, so it must not be repeated for each.
+    holds_anything: HashMap<Id, bool>,
+    /// Whether it goes by the [older models](pinned) of each store, and not by the newest.
+    is_of_older: bool,
+    has_met_older: bool,
+    achieved: Vec<Achieved>,
     receipt: &'a mut Receipt,
 }
 
@@ -73,7 +81,10 @@ pub(super) fn follow_tuples(
     let restricts = |it: &&Claim| it.restricts && matches!(it.intent, Intent::Tuple { .. });
     let is_burst = claims.iter().filter(restricts).nth(BURST).is_some();
     let mut judge = Judge::new([before, state], if is_burst { FEW_STEPS } else { STEPS }, receipt);
-    settle(&mut judge, ops, claims.iter_mut().filter(|it| it.restricts));
+    let settled = settle(&mut judge, ops, claims.iter_mut().filter(|it| it.restricts));
+    if judge.has_met_older {
+        judge.older_models(ops, &settled);
+    }
     let mut judge = Judge::new([before, state], FEW_STEPS, receipt);
     settle(&mut judge, ops, claims.iter_mut().filter(|it| !it.restricts));
     if !state.stores.by_id.is_empty() {
@@ -103,31 +114,20 @@ fn find_shortened(
     }
 }
 
-fn settle<'c>(judge: &mut Judge<'_>, ops: &[Op<'_>], claims: impl Iterator<Item = &'c mut Claim>) {
-    let Judge { state, before, .. } = *judge;
-    // Finding out walks all of a subject's removed tuples, so it must not be repeated for each.
-    let mut holds_anything = HashMap::default();
+/// Returns the change and the former intent of each claim that it has settled.
+fn settle<'c>(
+    judge: &mut Judge<'_>,
+    ops: &[Op<'_>],
+    claims: impl Iterator<Item = &'c mut Claim>,
+) -> Vec<(u32, Intent)> {
+    let mut settled = Vec::new();
     for claim in claims {
         let op = &ops[claim.change as usize];
-        let judged = match (claim.intent, op.tuple()) {
-            (Intent::Tuple { tuple, is_written }, _) => {
-                let subject = from_user(tuple).from;
-                // Whoever is left with nothing has only what the search for wildcards finds.
-                let is_stripped = matches!(op, Op::RevokeAll { .. })
-                    && !*holds_anything
-                        .entry(subject)
-                        .or_insert_with(|| state.holds_anything(subject));
-                judge.tuple(claim.change, tuple, is_written, claim.restricts && !is_stripped)
-            }
-            (Intent::NoSuchTuple, Some(key)) => judge.no_such_tuple(claim.change, key),
-            (Intent::NoWildcard(subject), _) => judge.wildcards(claim.change, subject),
-            _ => continue,
-        };
-        let is_early = claim.restricts && awaits_copy(state, claim.intent, op);
-        if judged.is_ok() && !is_early && !state.is_exhausted() && !before.is_exhausted() {
-            claim.intent = Intent::Settled;
+        if judge.claim(claim.change, claim.intent, claim.restricts, op).is_ok() {
+            settled.push((claim.change, std::mem::replace(&mut claim.intent, Intent::Settled)));
         }
     }
+    settled
 }
 
 /// Whether a claim is about a store that is still copying the directory's memberships. Its groups
@@ -146,10 +146,48 @@ impl<'a> Judge<'a> {
     fn new([before, state]: [&'a Overlay<'a>; 2], steps: usize, receipt: &'a mut Receipt) -> Self {
         before.allow_steps(steps);
         state.allow_steps(steps);
-        let paths = Paths::new(state);
-        let readers = HashMap::default();
-        let leaves = HashMap::default();
-        Self { state, before, paths, readers, leaves, model_bytes_left: MODEL_BYTES, receipt }
+        Self {
+            state,
+            before,
+            paths: Paths::new(state),
+            readers: HashMap::default(),
+            leaves: HashMap::default(),
+            model_bytes_left: MODEL_BYTES,
+            holds_anything: HashMap::default(),
+            is_of_older: false,
+            has_met_older: false,
+            achieved: Vec::new(),
+            receipt,
+        }
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.state.is_exhausted() || self.before.is_exhausted()
+    }
+
+    /// Follows a claim of `op` to its end, if it is about tuples.
+    fn claim(
+        &mut self,
+        change: u32,
+        intent: Intent,
+        restricts: bool,
+        op: &Op<'_>,
+    ) -> Result<(), Unchecked> {
+        let state = self.state;
+        match (intent, op.tuple()) {
+            (Intent::Tuple { tuple, is_written }, _) => {
+                let subject = from_user(tuple).from;
+                let holds_anything = self.holds_anything.entry(subject);
+                // Whoever is left with nothing has only what the search for wildcards finds.
+                let is_stripped = matches!(op, Op::RevokeAll { .. })
+                    && !*holds_anything.or_insert_with(|| state.holds_anything(subject));
+                self.tuple(change, tuple, is_written, restricts && !is_stripped)?;
+            }
+            (Intent::NoSuchTuple, Some(key)) => self.no_such_tuple(change, key)?,
+            (Intent::NoWildcard(subject), _) => self.wildcards(change, subject)?,
+            _ => return Err(Unchecked),
+        }
+        unchecked_if((restricts && awaits_copy(state, intent, op)) || self.is_exhausted())
     }
 
     fn no_such_tuple(&mut self, change: u32, key: TupleKey<'_>) -> Result<(), Unchecked> {
@@ -174,23 +212,31 @@ impl<'a> Judge<'a> {
         let mut is_doubtful = false;
         for tuple in state.edges(Relation::Shares, everybody).filter_map(Edge::reversed) {
             let marks = &state.stores.labels[&tuple.to.0];
-            let model = state.stores.by_id.get(&marks.store).and_then(|store| store.model(None));
-            let Some(model) = model else { continue };
-            let Some(readers) = self.readers(model, tuple.to, None)? else { continue };
-            let spelling = spelling(state, tuple);
-            let object = spelling.tuple().object;
-            if marks.can_deny && !marks.can_grant {
-                is_doubtful = true;
-                continue;
-            }
-            for reader in readers.relations.iter().filter(|reader| !reader.subtracts) {
-                let question =
-                    Tuple { user, relation: relation_of(model, reader.definition), object };
-                match self.expect_denial(change, Scope::new(&marks.store), model, question) {
-                    Ok(true) => return Ok(()),
-                    denied => is_doubtful |= denied.is_err(),
+            let Some(store) = state.stores.by_id.get(&marks.store) else { continue };
+            let mut is_allowed = false;
+            let judged = self.under_models(change, store, |judge, scope, model| {
+                let Some(readers) = judge.readers(model, tuple.to, None)? else { return Ok(()) };
+                unchecked_if(marks.can_deny && !marks.can_grant)?;
+                let spelling = spelling(state, tuple);
+                let object = spelling.tuple().object;
+                let mut judged = Ok(());
+                for reader in readers.relations.iter().filter(|reader| !reader.subtracts) {
+                    let relation = relation_of(model, reader.definition);
+                    let question = Tuple { user, relation, object };
+                    match judge.expect_denial(change, scope, model, question) {
+                        Ok(true) => {
+                            is_allowed = true;
+                            break;
+                        }
+                        denied => judged = judged.and(denied.map(drop)),
+                    }
                 }
+                judged
+            });
+            if is_allowed {
+                return Ok(());
             }
+            is_doubtful |= judged.is_err();
         }
         unchecked_if(is_doubtful)
     }
@@ -207,6 +253,8 @@ impl<'a> Judge<'a> {
         let allowed = checked.allowed;
         if allowed {
             self.report(change, model, checked, |it| &mut it.still_allowed);
+        } else {
+            self.note_effect(change, scope.store, || Effect::denial(question));
         }
         Ok(allowed)
     }

@@ -82,6 +82,26 @@ impl Plan {
         Vec::from_iter(found)
     }
 
+    /// The names of the relations that subtract the label at this place, on any object.
+    pub fn subtracting(&self, label: usize) -> BTreeSet<&str> {
+        let mut read_by = vec![Vec::new(); self.definitions.len()];
+        let mut unvisited = Vec::new();
+        for (place, definition) in self.definitions.iter().enumerate() {
+            for (step, negated) in signed(&definition.steps) {
+                let References { label: read, target } = references(step);
+                target.inspect(|&target| read_by[target].push((place, negated)));
+                unvisited.extend((read == Some(label)).then_some((place, negated)));
+            }
+        }
+        let mut found = BTreeSet::new();
+        while let Some((place, subtracts)) = unvisited.pop() {
+            if found.insert((place, subtracts)) {
+                unvisited.extend(read_by[place].iter().map(|&(by, it)| (by, subtracts != it)));
+            }
+        }
+        found.into_iter().filter(|it| it.1).map(|it| self.definitions[it.0].name.as_str()).collect()
+    }
+
     /// For each definition, those that refer to it.
     pub(super) fn read_by(&self) -> Vec<Vec<usize>> {
         let mut read_by = vec![Vec::new(); self.definitions.len()];

@@ -21,6 +21,9 @@ impl Scene<'_> {
             let is_model = matches!(changes, [Change::WriteModel(..)]);
             self.coverage.note(if is_model { Seen::ModelLetIn } else { Seen::RemovalLetIn });
         }
+        if let Some(check) = self.left_by_pinning(changes) {
+            ensure!(!is_verified, "it is verified, and {check} is still allowed");
+        }
         for (change, nth) in changes.iter().zip(0..) {
             if self.offboards_nobody(change) && receipt.unchanged.contains(&nth) {
                 ensure!(!is_verified, "it is verified, and `{change}` names nobody");
@@ -105,6 +108,7 @@ impl Scene<'_> {
             _ => self.frees(changes, nth) || self.shortens_block(change),
         }) || receipt.missed.iter().any(|it| it.change == nth)
             || (receipt.reached_nobody.contains(&nth) && names_nobody())
+            || receipt.unseen.iter().any(|it| it.change == nth && self.has_other_models(&it.store))
             || (receipt.unchecked.contains(&nth) && self.cannot_be_checked(change))
     }
 
@@ -118,6 +122,26 @@ impl Scene<'_> {
         self.before.world.terms_of(new).expires_ms.is_some()
             && new_end < old_end
             && self.before.world.stores[&new.store].can_deny(new.tuple)
+    }
+
+    /// Whether checks in a store may pin a model that is not like its newest.
+    fn has_other_models(&self, name: &str) -> bool {
+        let mut stores = self.after.world.stores.iter().filter(|it| it.0.to_string() == name);
+        stores.any(|(_, store)| store.models.iter().any(|it| Some(it) != store.models.last()))
+    }
+
+    /// A person's check that a lone deletion or block has ended, and that an older model still allows.
+    fn left_by_pinning(&self, changes: &[Change]) -> Option<Check> {
+        let tuple = match *changes {
+            [Change::DeleteTuple(_, tuple)] if tuple.relation == Relation::Treats => tuple,
+            [Change::WriteTuple(new)] if new.tuple.relation == Relation::Blocked => new.tuple,
+            _ => return None,
+        };
+        self.after.allowed.iter().copied().filter(|it| it.is_pinned()).find(|&check| {
+            let Check::Tuple(venue, question) = check else { return false };
+            question.user == tuple.user
+                && self.lost().any(|it| it == Check::Tuple(Venue::newest(venue.store), question))
+        })
     }
 
     /// Whether the `nth` change's subject was locked out when its turn came, and is free now.

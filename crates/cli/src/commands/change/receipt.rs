@@ -114,8 +114,14 @@ fn of_changes(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {
     warnings.lines
 }
 
-fn of_unseen(Unseen { store, supplied, .. }: &Unseen) -> String {
+fn of_unseen(Unseen { store, supplied, model, .. }: &Unseen) -> String {
     let store = harmless(store);
+    if let Some(model) = model {
+        return format!(
+            "it may not hold for checks that pin an older model: once no application needs that, \
+             run `inforce model retire {store} {model}`"
+        );
+    }
     format!(
         "rows may still give access through {} in the store {store}, which no node can see: look \
          at the application's rows, or use `inforce suspend`",

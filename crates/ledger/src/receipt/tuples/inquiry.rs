@@ -9,6 +9,7 @@ use inforce_index::{Edge, Id, Relation};
 use inforce_model::{Reader, Readers, Tuple, User};
 
 use super::members::members;
+use super::pinned::Effect;
 use super::ways::Ways;
 use super::{Checked, Judge, Unchecked, check, relation_of, unchecked_if};
 use crate::reads::from_user;
@@ -27,6 +28,13 @@ pub(super) const NAMING: [Relation; 2] = [Relation::Objects, Relation::Shares];
 
 /// The reads for telling whether a removal that could not be checked can have lifted a block.
 const BLOCK_STEPS: usize = 1_000;
+
+/// One model of a store, and how a check asks for it.
+struct Venue<'a> {
+    store: &'a Store,
+    scope: Scope<'a>,
+    model: &'a Model,
+}
 
 /// What is asked about a tuple that a change wrote, or asked to remove.
 #[derive(Clone, Copy)]
@@ -113,7 +121,10 @@ impl Judge<'_> {
         for store in stores.readers(tuple.to) {
             unchecked_if(!self.state.step())?;
             let had = self.findings().map(|it| it.len());
-            judged = self.tuple_in(store, change, tuple, is_written, goes_on).and(judged);
+            let under = |judge: &mut Self, scope: Scope<'_>, model: &Model| {
+                judge.tuple_in(Venue { store, scope, model }, change, tuple, is_written, goes_on)
+            };
+            judged = self.under_models(change, store, under).and(judged);
             let new = self.findings().into_iter().zip(had).flat_map(|(all, had)| &mut all[had..]);
             for finding in new.filter(|it| are_several && it.check.is_some()) {
                 finding.store = Some(stores.name_for(store));
@@ -130,7 +141,7 @@ impl Judge<'_> {
     /// Judges a tuple on its own object, and on others too if it `goes_on`.
     fn tuple_in(
         &mut self,
-        store: &Store,
+        Venue { store, scope, model }: Venue<'_>,
         change: u32,
         tuple: Edge,
         is_written: bool,
@@ -138,12 +149,13 @@ impl Judge<'_> {
     ) -> Result<(), Unchecked> {
         let state = self.state;
         let marks = state.stores.label_in(store, tuple.to);
-        let Some(model) = store.model(None) else { return Ok(()) };
         let spelling = spelling(state, store.as_own(tuple));
         let spelled = spelling.tuple();
-        let scope = Scope::new(&store.id);
         let fate = Fate::of(state, tuple, is_written);
         let Some(readers) = self.readers(model, tuple.to, None)? else {
+            if self.is_of_older {
+                return Ok(());
+            }
             if !is_written {
                 self.expect_denial(change, scope, model, spelled)?;
             }
@@ -166,6 +178,12 @@ impl Judge<'_> {
             is_member: false,
         };
         let followed = self.follow(inquiry, &readers, tuple, spelled).and_then(|mut progress| {
+            if is_written
+                && goes_on
+                && (progress.is_narrowed || progress.blocks_many || self.leaves(model).is_some())
+            {
+                self.note_effect(change, &store.id, || Effect::Block(tuple.to));
+            }
             let is_many = spelled.user.relation.is_some() || spelled.user.is_wildcard();
             let may_block =
                 || fate != Fate::Tombstone && (is_written || self.may_carry_block(store, tuple));
@@ -446,7 +464,7 @@ impl Judge<'_> {
             _ if !subtracts && inquiry.is_only_subtracted => {
                 progress.is_doubtful |= !is_gain && checked.allowed
             }
-            (false, false) => {}
+            (false, false) => self.note_effect(change, scope.store, || Effect::denial(question)),
             (false, true) => self.report(change, model, checked, |it| &mut it.still_allowed),
             (true, true)
                 if fate == Fate::Removed && !check(self.before, scope, question)?.allowed =>

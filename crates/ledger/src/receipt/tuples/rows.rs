@@ -192,7 +192,8 @@ impl<'a> Judge<'a> {
         Ok(seen.into_iter().filter_map(|(_, via)| via).collect())
     }
 
-    fn leaves(&mut self, model: &Model) -> Option<Rc<Leaves>> {
+    /// Those of `model`, if it has a supplied relation.
+    pub(super) fn leaves(&mut self, model: &Model) -> Option<Rc<Leaves>> {
         let stores = self.state.stores;
         let of_model = || {
             model.labels.iter().any(|id| stores.labels[id].is_supplied).then(|| {
@@ -222,6 +223,7 @@ impl<'a> Judge<'a> {
             change,
             store: self.state.stores.name_for(store),
             supplied: Some(supply::relation_of(&label.name).to_owned()),
+            model: None,
         });
     }
 }

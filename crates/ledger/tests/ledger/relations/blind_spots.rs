@@ -179,8 +179,28 @@ fn a_supplied_link_hides_no_access_that_a_removal_leaves() {
 }
 
 #[test]
-#[should_panic(expected = "verified, although a pinned model lets her in")]
-fn known_issue_a_block_that_an_older_model_ignores_is_verified() {
+fn a_removal_names_an_older_model_only_if_that_leaves_access_or_gives_it() {
+    for (line, spoils) in [
+        ("chart#reader: treats", false),
+        ("chart#reader: nurse/ward", false),
+        ("chart#reader: treats or author", true),
+        ("chart#reader: author", true),
+        ("chart#viewer: treats or author", true),
+        ("chart#reviewer: author but treats", true),
+    ] {
+        let mut node = Node::new();
+        let older = node.model(&model(&[line])).unwrap();
+        node.model(&model(&[])).unwrap();
+        node.write(["user:ana treats chart:1", "user:ana author chart:1"]).unwrap();
+        let receipt = node.receipt(json!([change("delete_tuple", "user:ana treats chart:1")]));
+        assert_eq!(receipt.verdict(), if spoils { Unverified } else { Verified }, "{line}");
+        let named = receipt.unseen.first().and_then(|it| it.model.as_deref());
+        assert_eq!(named, spoils.then_some(&*older), "{line}");
+    }
+}
+
+#[test]
+fn a_block_that_an_older_model_ignores_is_unverified() {
     let mut node = Node::new();
     let older = node.model(&model(&["chart#reader: treats"])).unwrap();
     node.model(&model(&[])).unwrap();
