@@ -125,8 +125,8 @@ pub struct Receipt {
     /// How many people the request's suspensions lock out, if it has any. Each person counts once.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub people_reached: Option<u32>,
-    /// Each `suspend` or `revoke_all` that reaches no person, and each removal from a renamed user's
-    /// old name.
+    /// Each `suspend` or `revoke_all` that reaches no person, and each removal or block with a name
+    /// that nothing shows to be in use, such as a misspelt one or a renamed user's old one.
     pub reached_nobody: Vec<u32>,
     /// The first 100 changes that seem to have been meant as others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -28,11 +28,13 @@ impl Expiries {
 
     /// Replaces each grant's expiry, so that a renewed grant is not removed by its old one. No grant
     /// may come twice.
-    pub(crate) fn assign(&mut self, grants: impl Iterator<Item = (Edge, Option<u64>)>) {
-        let mut grants = Vec::from_iter(grants.filter(|it| EXPIRING.contains(&it.0.relation)));
+    pub(crate) fn assign(&mut self, edges: impl Iterator<Item = (Edge, Option<u64>)>) {
+        let mut grants = Vec::with_capacity(edges.size_hint().0);
+        grants.extend(edges.filter(|it| EXPIRING.contains(&it.0.relation)));
         grants.sort_by_key(|&(grant, _)| grant);
         let mut times = Vec::new();
         self.by_grant.assign(&grants, |grant, before, after| {
+            times.reserve(if times.is_empty() { grants.len() } else { 0 });
             times.extend(before.map(|unix_ms| ((unix_ms, grant), None)));
             times.extend(after.map(|unix_ms| ((unix_ms, grant), Some(()))));
         });

@@ -13,6 +13,7 @@ use crate::batch::Batch;
 use crate::case::CaseIndex;
 use crate::clock::LogClock;
 use crate::expiries::Expiries;
+use crate::former::FormerNames;
 use crate::fuel::{FUEL_PER_EDGE, Fuel};
 use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable, Key};
 use crate::index::Index;
@@ -42,6 +43,7 @@ pub struct Ledger {
     pub(crate) search_cache: SearchCache,
     long_lists: LongLists,
     pub(crate) case_index: CaseIndex,
+    pub(crate) former: FormerNames,
     pub(crate) expiries: Expiries,
     clock: LogClock,
     pub(crate) idempotency: IdempotencyTable,
@@ -109,6 +111,7 @@ impl Ledger {
             search_cache: SearchCache::default(),
             long_lists: LongLists::default(),
             case_index: CaseIndex::default(),
+            former: FormerNames::default(),
             expiries: Expiries::default(),
             clock: LogClock::default(),
             idempotency: IdempotencyTable::new(),
@@ -137,6 +140,7 @@ impl Ledger {
             search_cache: self.search_cache.clone(),
             long_lists: LongLists::default(),
             case_index: self.case_index.fork(),
+            former: self.former.clone(),
             expiries: self.expiries.clone(),
             clock: self.clock,
             idempotency,
@@ -160,6 +164,7 @@ impl Ledger {
             expiries,
             attempts,
             mentions,
+            former,
             mut stores,
             stage,
         } = OwnPart::read(&mut from)?;
@@ -192,6 +197,7 @@ impl Ledger {
                 stores,
                 search_cache,
                 case_index,
+                former,
                 long_lists: LongLists::default(),
                 expiries,
                 clock,
@@ -439,6 +445,7 @@ impl Ledger {
             expiries: self.expiries.by_grant().clone(),
             attempts,
             mentions,
+            former: self.former.clone(),
             stage: self.stage.clone(),
         }
     }

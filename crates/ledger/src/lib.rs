@@ -16,6 +16,7 @@ mod effects;
 mod emergency;
 mod expiries;
 mod fact;
+mod former;
 mod fuel;
 #[cfg(test)]
 mod golden;

@@ -71,6 +71,7 @@ impl Ledger {
         let mentions = removed.clone().flat_map(|it| mentioned_by(it.edge));
         let mut freed =
             Vec::from_iter(mentions.filter(|&(space, id)| self.names.release(space, id)));
+        self.remember(removed.clone().map(|it| it.edge), &freed);
         if let Some(stage) = self.stage.as_mut().filter(|stage| stage.keeps_ids()) {
             // Whoever finds a record of a plan by its name expects its entries, so those go at once.
             let entries = removed.filter(|it| it.edge.relation == Relation::Plan);

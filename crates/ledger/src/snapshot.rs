@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::LogClock;
 use crate::expiries::{EXPIRING, Expiries, ExpiryByGrant};
+use crate::former::FormerNames;
 use crate::idempotency::Attempts;
 use crate::name_set::NameSet;
 use crate::names::Mentions;
@@ -21,7 +22,9 @@ use crate::reverse::LaterPin;
 use crate::stage::{Stage, Staged, StoredEdge};
 use crate::stores::Stores;
 
-const TAG: &[u8; 8] = b"ledger\0\x07";
+const TAG: &[u8; 8] = b"ledger\0\x08";
+/// That of release 0.2, which remembered no former names.
+const FORGETFUL_TAG: &[u8; 8] = b"ledger\0\x07";
 /// That of release 0.1, which had no stages.
 const STAGELESS_TAG: &[u8; 8] = b"ledger\0\x06";
 const ITEMS_PER_FRAME: usize = 4_096;
@@ -39,6 +42,7 @@ pub struct Snapshot {
     pub(crate) attempts: Attempts,
     pub(crate) mentions: Mentions,
     pub(crate) stage: Option<Stage>,
+    pub(crate) former: FormerNames,
 }
 
 impl Snapshot {
@@ -55,6 +59,7 @@ impl Snapshot {
             attempts,
             mentions,
             stage,
+            former,
         } = self;
         to.write_all(TAG)?;
         write_frame(&mut to, &(position, clock, name_bytes))?;
@@ -68,6 +73,7 @@ impl Snapshot {
         write_list(&mut to, attempts.iter())?;
         mentions.iter().try_for_each(|counts| write_list(&mut to, counts.in_use()))?;
         write_stage(&mut to, stage.as_ref())?;
+        former.halves().try_for_each(|half| write_list(&mut to, half))?;
         // Not trimmed: how far a sweep gets depends on the limits on ids, so all nodes need the same.
         index.write_snapshot(&mut to).map_err(io_error)?;
         reverse.wait().write_snapshot(to).map_err(io_error)
@@ -84,12 +90,13 @@ pub(crate) struct OwnPart {
     pub(crate) mentions: Mentions,
     pub(crate) stores: Stores,
     pub(crate) stage: Option<Stage>,
+    pub(crate) former: FormerNames,
 }
 
 impl OwnPart {
     pub(crate) fn read(from: &mut impl Read) -> io::Result<Self> {
         let tag = read_array(from)?;
-        if ![TAG, STAGELESS_TAG].contains(&&tag) {
+        if ![TAG, FORGETFUL_TAG, STAGELESS_TAG].contains(&&tag) {
             return Err(damaged("it is damaged, or in a format that this version does not know"));
         }
         let (position, clock, name_bytes) = read_frame(from)?;
@@ -109,9 +116,24 @@ impl OwnPart {
         for counts in &mut mentions {
             read_list(from, |count| counts.push(count))?;
         }
-        let mut stage = if tag == *TAG { read_stage(from)? } else { None };
+        let mut stage = if tag == *STAGELESS_TAG { None } else { read_stage(from)? };
         stage.iter_mut().for_each(|stage| stage.restore(&expiries));
-        Ok(Self { position, clock, name_bytes, expiries, attempts, mentions, stores, stage })
+        let mut halves = [Vec::new(), Vec::new()];
+        for half in halves.iter_mut().filter(|_| tag == *TAG) {
+            read_list(from, |hash| half.push(hash))?;
+        }
+        let former = FormerNames::of(halves);
+        Ok(Self {
+            position,
+            clock,
+            name_bytes,
+            expiries,
+            attempts,
+            mentions,
+            stores,
+            stage,
+            former,
+        })
     }
 }
 

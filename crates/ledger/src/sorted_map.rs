@@ -95,6 +95,7 @@ fn merge<K: Ord + Copy, V: PartialEq + Copy>(
     mut changed: impl FnMut(K, Option<V>, Option<V>),
 ) -> bool {
     merged.clear();
+    merged.reserve(changes.iter().filter(|it| it.1.is_some()).count());
     let mut copied = 0;
     let mut at = 0;
     let mut is_altered = false;

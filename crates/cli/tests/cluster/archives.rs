@@ -320,7 +320,8 @@ async fn a_replay_to_a_chosen_time_holds_and_gives_what_it_left_out_in_a_form_th
         assert_eq!(cluster.export().await, rows);
         cluster.wait_until_held().await;
         let later = fs::read_to_string(cluster.dir().join("later.jsonl")).unwrap();
-        let wanted: Vec<_> = later.lines().filter(|line| !line.contains("mistake")).collect();
+        let wanted: Vec<_> =
+            later.lines().filter(|it| !it.contains("mistake") && !it.contains("nobody")).collect();
         assert_eq!(serde_json::from_str::<Change>(wanted[0]).unwrap(), reader("bo").revoke());
         cluster.inforce("apply -").feed(&wanted.join("\n")).await.succeeded();
         cluster.inforce("release").run().await.succeeded();

@@ -36,9 +36,7 @@ async fn the_command_line_says_when_the_person_keeps_the_chart() {
     run("revoke anna read ward/4")
         .await
         .ended(3, "warning: revoke anna read ward/4: removed nothing");
-    run("revoke zoe read ward/4")
-        .await
-        .ended(0, "warning: revoke zoe read ward/4: removed nothing");
+    run("revoke zoe read ward/4").await.ended(3, "warning: revoke zoe read ward/4: reached nobody");
 
     run("revoke ana read ward/4 --dry-run").await.ended(3, "nothing was applied");
     assert!(cluster.export().await.contains(&"ana,read,ward/4".to_owned()));
@@ -81,7 +79,8 @@ async fn a_dry_run_a_write_and_its_retries_get_one_receipt_from_every_node() {
     });
     let expected = json!({
         "verdict": "access_remains",
-        "changed": 1, "unchanged": [1], "still_denied": [], "reached_nobody": [], "unchecked": [],
+        "changed": 1, "unchanged": [1], "still_denied": [], "reached_nobody": [1], "unchecked": [],
+        "unverified": [1],
         "still_allowed": [{"change": 0, "check": reader("ana"), "because": because}],
     });
     // A dry run uses up no id, not even for other changes.

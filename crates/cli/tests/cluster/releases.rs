@@ -124,7 +124,10 @@ async fn assert_answers(cluster: &Cluster) {
     for day in [1, 2] {
         assert_checks(cluster, day).await;
         let as_maria = |line| cluster.inforce(&format!("{line} --token-file maria-{day}.token"));
-        as_maria(format!("revoke nobody read chart/{day} --dry-run")).run().await.succeeded();
+        as_maria(format!("revoke nobody read chart/{day} --dry-run"))
+            .run()
+            .await
+            .ended(3, "reached nobody");
         as_maria("grant nobody read ward/9".into()).run().await.ended(1, "not within");
     }
     cluster.inforce("grant nobody read ward/2 --id key-2").run().await.ended(1, "used before");

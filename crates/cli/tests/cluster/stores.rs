@@ -32,8 +32,13 @@ impl Cluster {
     pub(crate) async fn hospital(&self, tuples: &[&str]) {
         self.inforce("store create h").run().await.succeeded();
         self.write_model(true).await;
+        let mut users = std::collections::HashSet::new();
         for tuple in tuples {
-            self.inforce(&format!("grant {tuple} --store h")).run().await.succeeded();
+            let ran = self.inforce(&format!("grant {tuple} --store h")).run().await;
+            match users.insert(tuple.split(' ').next()) && tuple.contains(" blocked ") {
+                true => ran.ended(3, "reached nobody"),
+                false => _ = ran.succeeded(),
+            }
         }
     }
 

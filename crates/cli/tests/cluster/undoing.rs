@@ -23,7 +23,8 @@ async fn requests_that_were_left_out_are_neither_merged_nor_split() {
     let flags = format!("--replay --until {chosen} --left-out later.jsonl");
     cluster.restore_from(0, &flags).await.succeeded();
     cluster.wait_for_node(0).await.unwrap();
-    cluster.inforce("apply later.jsonl --allow-unknown --lift-lockout").run().await.succeeded();
+    let applied = cluster.inforce("apply later.jsonl --allow-unknown --lift-lockout").run().await;
+    applied.ended(3, "revoke nobody read ward/4: reached nobody");
 
     let resource = Some(reader("ana").resource);
     let query = AuditQuery { resource, oldest_first: true, ..AuditQuery::default() };

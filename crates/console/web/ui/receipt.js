@@ -48,7 +48,10 @@ export function receipt(reply, changes) {
     warn(isLockOut ? "Still locked out" : "Still denied", denied, finding(" still lacks ", barred)),
     warn(tense("Reached nobody", "Would reach nobody"), nobody, (index) => [
       subject(index),
-      " is no person with a grant, a group or a tuple. Look for a misspelling, or a new name.",
+      /^(suspend|revoke_all|write_tuple)$/.test(changes[index].op)
+        ? " is no person with a grant, a group or a tuple."
+        : ", or another name in that change, is unknown.",
+      " Look for a misspelling, or a new name.",
     ]),
     warn("Did you mean another change?", reply.missed ?? [], meant),
     unchecked.length > 0 &&

@@ -13,8 +13,12 @@ type Bytes = [u8; 8];
 
 const MAGIC: Bytes = *b"inforceS";
 
-/// Changes with anything that would make one release misread another's snapshot.
-const FORMAT: u64 = 3;
+/// Changes with anything that would make one release misread another's snapshot. No checksum covers it,
+/// so it differs from each that is still read in more than one bit.
+const FORMAT: u64 = 4;
+
+/// That of release 0.2, which is read in the same way.
+const SECOND_FORMAT: u64 = 3;
 
 /// That of release 0.1, which lacks the reverses of parents and usersets.
 const ONE_WAY_FORMAT: u64 = 2;
@@ -77,7 +81,7 @@ impl<R: Read> FrameReader<R> {
             return Err(WriteError::BadSnapshot("it is not a snapshot"));
         }
         let is_one_way = preamble[1] == ONE_WAY_FORMAT.to_le_bytes();
-        if preamble[1] != FORMAT.to_le_bytes() && !is_one_way {
+        if ![FORMAT, SECOND_FORMAT].contains(&u64::from_le_bytes(preamble[1])) && !is_one_way {
             return Err(WriteError::BadSnapshot("it has the format of another release"));
         }
         Ok(Self { input, frame: Vec::new(), taken: 0, checksum: 0, is_one_way })

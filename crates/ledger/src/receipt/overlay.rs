@@ -8,6 +8,7 @@ use inforce_index::people::NewSpelling;
 use inforce_index::relate::{Source, Terms, plan};
 use inforce_index::{Damaged, Edge, Id, Probe, Relation, Space, View};
 
+use crate::TupleKey;
 use crate::batch::{Presence, Preview, Step};
 use crate::case::people::new_spelling;
 use crate::reads::name_of;
@@ -126,10 +127,31 @@ impl<'a> Overlay<'a> {
 
     /// Whether `subject` has a grant, a tuple, or a group other than the deactivated.
     pub(super) fn holds_anything(&self, subject: Id) -> bool {
+        self.has_grant_or_group(subject)
+            || self.edges(Relation::Objects, subject).any(|it| !self.contains(it.tombstone()))
+    }
+
+    fn has_grant_or_group(&self, subject: Id) -> bool {
         let is_lock = |group| self.known(Space::Subject, DEACTIVATED) == Some(group);
         self.edges(Relation::Grants, subject).next().is_some()
             || self.edges(Relation::Groups, subject).any(|edge| !is_lock(edge.to))
-            || self.edges(Relation::Objects, subject).any(|it| !self.contains(it.tombstone()))
+    }
+
+    /// Whether `subject` holds anything but blocks. One that missed has put its name in use.
+    pub(super) fn holds_more_than_blocks(&self, subject: Id) -> bool {
+        let is_confined = self.stores.is_confined;
+        let can_grant = |label: &Id| {
+            self.stores.labels[&label.0].can_grant
+                && (!is_confined || self.stores.readers(*label).next().is_some())
+        };
+        let mut tuples = self.tuples_if(Relation::Objects, subject, can_grant);
+        (!is_confined && self.has_grant_or_group(subject))
+            || tuples.any(|it| !self.contains(it.tombstone()))
+    }
+
+    pub(super) fn is_block(&self, key: TupleKey<'_>) -> bool {
+        let home = self.stores.home(self.before, key);
+        home.is_some_and(|home| self.stores.labels[&home.label.0].is_block())
     }
 
     pub(super) fn edges(&self, relation: Relation, from: Id) -> impl Iterator<Item = Edge> {

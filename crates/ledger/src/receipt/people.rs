@@ -41,8 +41,8 @@ pub(super) fn count_people(
         let has_members = state.edges(Relation::Members, subject).next().is_some();
         let is_known = || !known.is_empty() && known.contains(&state.name(Space::Subject, subject));
         let holds_anything = || {
-            state.holds_anything(subject)
-                || state.other_spellings(subject).any(|it| state.holds_anything(it))
+            state.holds_more_than_blocks(subject)
+                || state.other_spellings(subject).any(|it| state.holds_more_than_blocks(it))
         };
         let is_person = || (holds_anything() || is_known()) && !is_team(state, subject);
         let is_somebody = has_members || is_person();

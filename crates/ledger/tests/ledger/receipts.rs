@@ -123,6 +123,11 @@ fn assert_people(before: &Model, after: &Model, changes: &[Change], receipt: &Re
                 || before.groups.iter().any(|it| it.0 == *subject && *it.1 != *DEACTIVATED);
             nobody.extend((!held && receipt.unchanged.contains(&index)).then_some(index));
         }
+        // Which names have been in use is not in the model, so it bounds what may be called unknown.
+        let is_reported = receipt.reached_nobody.contains(&index) && !nobody.contains(&index);
+        nobody.extend(
+            (is_reported && may_be_unknown(before, change, index, receipt)).then_some(index),
+        );
         let Change::Suspend { subject } = change else { continue };
         suspended.get_or_insert(BTreeSet::new()).extend(after.suspended.get(subject).cloned());
         nobody.extend(
@@ -134,6 +139,28 @@ fn assert_people(before: &Model, after: &Model, changes: &[Change], receipt: &Re
         |suspended| people.filter(|it| !above(&after.groups, it).is_disjoint(&suspended)).count();
     assert_eq!(receipt.people_reached, suspended.map(under).map(|it| it as u32), "{changes:?}");
     assert_eq!(receipt.reached_nobody, nobody, "{changes:?}");
+}
+
+/// Whether a removal has a name that no fact had `before` in that place, and took nothing that stood.
+fn may_be_unknown(before: &Model, change: &Change, index: u32, receipt: &Receipt) -> bool {
+    let grants = || before.grants.keys();
+    let holds = |name: &Name| {
+        grants().any(|it| it.subject == *name)
+            || before.groups.iter().any(|it| it.0 == *name && *it.1 != *DEACTIVATED)
+    };
+    let is_in = |links: &Links, name: &Name| links.iter().any(|it| it.0 == *name || it.1 == *name);
+    let is_resource =
+        |name| grants().any(|it| &it.resource == name) || is_in(&before.parents, name);
+    match change {
+        Change::RevokeAll { subject } => !holds(subject),
+        _ if !receipt.unchanged.contains(&index) => false,
+        Change::Revoke { subject, action, resource } => {
+            !(holds(subject) && grants().any(|it| it.action == *action) && is_resource(resource))
+        }
+        Change::Leave { subject, group } => !(holds(subject) && is_in(&before.groups, group)),
+        Change::UnsetParent { resource, parent } => !(is_resource(resource) && is_resource(parent)),
+        _ => false,
+    }
 }
 
 fn write(ledger: &mut Ledger, changes: impl IntoIterator<Item = Change>) -> Receipt {

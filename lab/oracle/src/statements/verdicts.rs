@@ -21,6 +21,9 @@ impl Scene<'_> {
             let is_model = matches!(changes, [Change::WriteModel(..)]);
             self.coverage.note(if is_model { Seen::ModelLetIn } else { Seen::RemovalLetIn });
         }
+        if let [change] = changes {
+            ensure!(!is_verified || !self.takes_from_stranger(change), "`{change}` is verified");
+        }
         if let Some(check) = self.left_by_pinning(changes) {
             ensure!(!is_verified, "it is verified, and {check} is still allowed");
         }
@@ -92,13 +95,58 @@ impl Scene<'_> {
         !is_user && !holders.any(|it| name.covers(it))
     }
 
+    /// Whether `entity` was none of the provider's users, and had only tuples that can deny.
+    pub(super) fn has_nothing_to_lose(&self, entity: Entity) -> bool {
+        let world = &self.before.world;
+        let groups = world.memberships.iter().filter(|it| it.above != Entity::Deactivated.plain());
+        let mut holders = world.grants.keys().map(|it| it.subject).chain(groups.map(|it| it.below));
+        let is_user = entity.kind() == Type::User && world.provisioned.contains(&entity);
+        let has_tuple = world.stores.values().any(|store| {
+            store.live_tuples().any(|it| it.0.user == User::One(entity) && !store.can_deny(it.0))
+        });
+        !is_user && !has_tuple && !holders.any(|it| it.entity == entity)
+    }
+
+    /// Whether a removal names a fact that once stood, and no name that the provider has given up.
+    fn is_repeat(&self, change: &Change) -> bool {
+        let subject = change.mentions().subjects.first().copied();
+        let mut memberships = self.before.world.memberships.iter();
+        !memberships
+            .any(|it| Some(it.below.entity) == subject && it.above.entity == Entity::Deactivated)
+            && self.earlier_worlds().any(|it| {
+                it.facts_beyond(&World::default()).any(|it| it.to_string() == change.to_string())
+            })
+    }
+
+    /// Whether `change` takes from a user whom nothing has ever shown to be anybody.
+    fn takes_from_stranger(&self, change: &Change) -> bool {
+        let entity = match *change {
+            Change::Revoke(grant) => grant.subject.entity,
+            Change::Leave(link) if link.above.entity != Entity::Deactivated => link.below.entity,
+            Change::DeleteTuple(_, Tuple { user: User::One(entity), .. }) => entity,
+            _ => return false,
+        };
+        let steps = &self.moments[..self.moments.len() - 1];
+        entity.kind() == Type::User && steps.iter().all(|it| !it.step.mentions(entity))
+    }
+
+    fn earlier_worlds(&self) -> impl Iterator<Item = &World> {
+        self.moments.iter().rev().skip(1).map(|it| &it.world)
+    }
+
     /// Whether something true of this world justifies that the `nth` change is `unverified`.
     fn has_cause(&self, changes: &[Change], nth: u32, receipt: &Receipt) -> bool {
         let change = &changes[nth as usize];
         let names_nobody = || match *change {
             // The statement on the people reached judges that.
             Change::Suspend(_) => true,
-            _ => change.mentions().subjects.first().is_some_and(|it| self.is_nobody(it.plain())),
+            Change::RevokeAll(name) => {
+                self.is_nobody(name) || self.has_nothing_to_lose(name.entity)
+            }
+            Change::WriteTuple(new) => {
+                new.tuple.user.entity().is_some_and(|it| self.has_nothing_to_lose(it))
+            }
+            _ => receipt.unchanged.contains(&nth) && !self.is_repeat(change),
         };
         // A finding that names its check has been held to the truth already, as each miss will be.
         let lifted = receipt.now_allowed.iter().find(|it| it.change == nth);

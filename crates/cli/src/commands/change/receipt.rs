@@ -99,8 +99,13 @@ fn of_changes(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {
     for what in LIFTS {
         warnings.add(what, receipt.now_allowed.iter().filter(|it| lifted(it) == what).cloned());
     }
+    let has_one_name =
+        |it: &&u32| !removes(it) || matches!(changes[**it as usize], Change::RevokeAll { .. });
     let nobody = "reached nobody: no person with a grant, a group or a tuple has that name";
-    warnings.add(nobody, receipt.reached_nobody.iter().map(bare));
+    warnings.add(nobody, receipt.reached_nobody.iter().filter(has_one_name).map(bare));
+    let unknown =
+        "reached nobody: one of its names is unknown; look for a misspelling, or a new name";
+    warnings.add(unknown, receipt.reached_nobody.iter().filter(|it| !has_one_name(it)).map(bare));
     let unchecked = |restricts| {
         let is_wanted =
             move |index: &&u32| receipt.unverified.binary_search(index).is_ok() == restricts;

@@ -311,7 +311,9 @@ async fn an_owner_writes_models_watches_and_exports_their_store() {
     let writes = json!({"writes": {"tuple_keys": [key("user:cy cook menu:3")]}});
     assert_eq!(reply(owner.request(Method::POST, "/stores/cafe/write").json(&writes)).await.0, 200);
     // Root would be told that this was meant for the other store.
-    owner.runs("revoke user:ana cook menu:2 --store cafe").await.succeeded();
+    let missed = owner.runs("revoke user:ana cook menu:2 --store cafe").await;
+    missed.ended(3, "one of its names is unknown");
+    assert!(!missed.stderr.contains("did you mean"), "{missed:?}");
     owner.runs("revoke user:Cy cook menu:3 --store cafe").await.ended(3, "user:cy");
     owner.runs("grant user:cy cook menu:3 --store secret").await.ended(1, "not within");
 
@@ -399,5 +401,5 @@ async fn an_owner_with_other_rights_gets_no_receipt_beyond_her_stores() {
         assert_eq!((status, &told[0]["redacted"]), (200, &json!(true)), "{told:?}");
         assert!(told[0]["receipt"].is_null() && told[0]["verdict"] != "verified", "{told:?}");
     }
-    owner.runs("revoke user:ana cook menu:2 --store cafe").await.succeeded();
+    owner.runs("revoke group:cafe-staff#member cook menu:1 --store cafe").await.succeeded();
 }

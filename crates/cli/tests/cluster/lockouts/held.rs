@@ -34,7 +34,11 @@ async fn no_release_passes_while_left_out_changes_have_undone_a_lockout_of_the_h
     cluster.wait_for_node(0).await.unwrap();
     cluster.run_all(&["revoke-all cy", "suspend di"]).await;
     set_active(false).await;
-    cluster.inforce("apply later.jsonl --allow-unknown --lift-lockout").run().await.succeeded();
+    let applied = cluster.inforce("apply later.jsonl --allow-unknown --lift-lockout").run().await;
+    applied.ended(3, "reached nobody");
+    assert!(
+        applied.stderr.lines().all(|it| it.contains("nobody") || it.contains("removed nothing"))
+    );
 
     let refused = cluster.inforce("release").run().await;
     refused.ended(1, "undone 3 of the lock-outs");

@@ -4,7 +4,7 @@
 
 use foldhash::HashSet;
 use inforce_api::{Change, Name, Receipt};
-use inforce_index::{Id, Relation, Space};
+use inforce_index::{Relation, Space};
 use inforce_model::{Tuple, spellings};
 
 use super::{Search, Target, leaving};
@@ -110,7 +110,7 @@ impl Search<'_> {
         let id = self.in_use(Space::Subject, other)?;
         let has_members = matches!(op, Op::Suspend { .. })
             && self.state.edges(Relation::Members, id).next().is_some();
-        let has_access = (has_members || self.holds_more_than_blocks(id))
+        let has_access = (has_members || self.state.holds_more_than_blocks(id))
             && Paths::new(self.state).locking_out(id).is_none();
         has_access.then_some(meant)
     }
@@ -132,20 +132,5 @@ impl Search<'_> {
         let names = [user?, relation?, object?];
         (state.stores.label_in(store, label).is_block() && !state.contains(edge))
             .then(|| Change::write_tuple(state.stores.name_for(store), names, None))
-    }
-
-    /// A block that missed has put its name in use, which must not spoil the one that corrects it.
-    pub(super) fn holds_more_than_blocks(&self, subject: Id) -> bool {
-        let state = self.state;
-        let is_confined = state.stores.is_confined;
-        let has = |relation| !is_confined && state.edges(relation, subject).next().is_some();
-        let can_grant = |label: &Id| {
-            state.stores.labels[&label.0].can_grant
-                && (!is_confined || state.stores.readers(*label).next().is_some())
-        };
-        let mut tuples = state.tuples_if(Relation::Objects, subject, can_grant);
-        has(Relation::Grants)
-            || has(Relation::Groups)
-            || tuples.any(|it| !state.contains(it.tombstone()))
     }
 }

@@ -39,7 +39,7 @@ pub(in crate::receipt) fn find_slips(
     let spoilt = HashSet::from_iter(receipt.unverified.iter().copied());
     let suspects = (0..).zip(ops).filter(|(change, op)| match op {
         _ if spoilt.contains(change) => false,
-        Op::WriteTuple { tuple, tombstone: false, .. } => search.is_block(*tuple),
+        Op::WriteTuple { tuple, tombstone: false, .. } => state.is_block(*tuple),
         _ => Target::of(op).is_some() && receipt.unchanged.binary_search(change).is_ok(),
     });
     for (change, op) in Vec::from_iter(suspects.take(MAX_SEARCHED)) {
@@ -113,16 +113,11 @@ impl Search<'_> {
         }
     }
 
-    fn is_block(&self, key: TupleKey<'_>) -> bool {
-        let home = self.state.stores.home(self.state.before, key);
-        home.is_some_and(|home| self.state.stores.labels[&home.label.0].is_block())
-    }
-
     /// The block between names in use that the store lacks.
     fn block_meant_by(&self, key: TupleKey<'_>) -> Option<Change> {
         let id = |name: &str| self.id_of(Space::Subject, name, true);
         let users =
-            readings(key.user, |it| id(it).is_some_and(|it| self.holds_more_than_blocks(it)));
+            readings(key.user, |it| id(it).is_some_and(|it| self.state.holds_more_than_blocks(it)));
         let objects = readings(key.object, |it| id(it).is_some());
         // A block may come before anything else mentions its object.
         let objects = if objects.is_empty() { vec![key.object.to_owned()] } else { objects };

@@ -60,6 +60,13 @@ fn expect(node: &mut Node, line: &str, verdict: WriteVerdict) -> Receipt {
     receipt
 }
 
+/// Its first change has a name that nothing vouches for, and is like no change that would take anything.
+#[track_caller]
+fn expect_stranger(node: &mut Node, line: &str) {
+    let receipt = expect(node, line, Unverified);
+    assert_eq!((receipt.reached_nobody, receipt.missed), (vec![0], Vec::new()), "{line}");
+}
+
 fn admit(node: &mut Node, ward: u32, charts: u32) {
     node.write((0..charts).map(|n| format!("ward:{ward} ward chart:{ward}-{n}"))).unwrap();
 }
@@ -76,6 +83,8 @@ fn an_offboarding_of_a_name_that_holds_nothing_reaches_nobody() {
     }
     assert_eq!(expect(&mut node, "revoke_all bo; revoke_all Pat", Unverified).reached_nobody, [1]);
     expect(&mut node, "revoke pat read ward/4; revoke_all pat", Verified);
+    expect_stranger(&mut node, "revoke_all dee");
+    expect(&mut node, "grant dee read ward/4", Verified);
     for _ in 0..2 {
         expect(&mut node, "revoke_all dee", Verified);
     }
@@ -140,7 +149,9 @@ fn a_removal_misses_by_a_type_a_domain_an_accent_or_the_order_of_its_names() {
         "revoke bo@agency.example read ward/4",
         "s delete_tuple group:7#member treats chart:1",
     ] {
-        expect(&mut hospital(&tuples, &facts), another, Verified);
+        let known = ["join bo team/nurses", "grant bo@agency.example read room/4"];
+        let tuples = [&tuples[..], &["user:cy member group:7"]].concat();
+        expect(&mut hospital(&tuples, &[&facts[..], &known].concat()), another, Verified);
     }
 }
 
@@ -177,7 +188,11 @@ fn a_change_misses_by_its_case_although_both_cases_are_in_use() {
         let receipt = expect(&mut node, sent, Unverified);
         assert_eq!(json!(receipt.missed), json!([{"change": 0, "meant": parse(meant)}]), "{sent}");
         assert_eq!(expect(&mut node, meant, Verified).changed, 1);
-        expect(&mut hospital_in_two_cases(), &format!("{sent}; {meant}"), Verified);
+        let both = format!("{sent}; {meant}");
+        match sent.contains("P7") {
+            true => expect_stranger(&mut hospital_in_two_cases(), &both),
+            false => _ = expect(&mut hospital_in_two_cases(), &both, Verified),
+        }
     }
 }
 
@@ -191,7 +206,7 @@ fn another_case_that_has_nothing_to_lose_spoils_no_verdict() {
         "leave gus group/nurses",
         "s write_tuple user:bo treats chart:3",
         "s write_tuple user:p7 blocked chart:8",
-        "s write_tuple user:newcomer blocked chart:7",
+        "s write_tuple user:gus blocked chart:7",
         "suspend user:p7",
     ] {
         assert_eq!([(); 2].map(|()| expect(&mut node, line, Verified).changed), [1, 0]);
@@ -231,16 +246,22 @@ fn a_slip_is_noticed_however_far_the_name_that_was_meant() {
 }
 
 #[test]
-fn a_stranger_who_is_like_nobody_with_something_to_lose_spoils_no_verdict() {
+fn a_stranger_is_unverified_without_a_guess_and_a_repeat_is_verified() {
     for line in [
-        "revoke gus.lee read chart",
         "revoke anna write chart",
         "revoke zed read chart",
+        "revoke ana read 4",
+        "revoke ana print chart",
+        "leave ana porters",
+        "s delete_tuple user:ana treats chart:7",
         "revoke cyrl read chart",
         "s write_tuple user:newcomer blocked chart:1",
-        "s write_tuple user:ana blocked chart:11",
         "s write_tuple user:anna blocked chart:1; s write_tuple user:ana blocked chart:1",
     ] {
+        let mut node = hospital_with_groups();
+        (0..2).for_each(|_| expect_stranger(&mut node, line));
+    }
+    for line in ["revoke gus.lee read chart", "s write_tuple user:ana blocked chart:11"] {
         let mut node = hospital_with_groups();
         expect(&mut node, line, Verified);
         assert_eq!(expect(&mut node, line, Verified).changed, 0);
@@ -263,7 +284,8 @@ fn a_removal_from_a_renamed_users_old_name_reaches_nobody() {
 #[test]
 fn a_plain_change_is_judged_in_the_stores_that_answer_its_check() {
     let tuples = ["user:ana member group:night", "group:night#member treats chart:1"];
-    let mut node = hospital(&tuples, &["grant ana reader chart/1"]);
+    let mut node =
+        hospital(&tuples, &["grant ana reader chart/1", "grant bo print x", "grant a/b print x"]);
     for line in ["revoke user:ana treats chart:1", "revoke ana reader chart/1"] {
         let receipt = expect(&mut node, line, AccessRemains);
         assert_eq!(receipt.still_allowed[0].store.as_deref(), Some("s"));

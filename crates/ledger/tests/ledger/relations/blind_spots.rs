@@ -101,8 +101,26 @@ fn a_model_is_judged_even_if_its_store_has_nothing_but_rows() {
 }
 
 #[test]
-#[should_panic(expected = "a block of a former name is verified")]
-fn known_issue_a_block_of_a_renamed_users_old_name_is_verified() {
+fn a_name_that_has_lost_everything_is_still_somebody_after_a_restart_and_a_mistake_is_not() {
+    let mut node = clinic(&[], &["user:n12 treats chart:1"]);
+    for _ in 0..2 {
+        assert!(is_verified(&mut node, change("delete_tuple", "user:n12 treats chart:1")));
+        node.restart();
+    }
+    for (name, is_somebody) in [("n12", true), ("n21", false)] {
+        for change in [
+            change("write_tuple", &format!("user:{name} blocked chart:1")),
+            change("write_tuple", &format!("user:{name} blocked chart:2")),
+            change("delete_tuple", &format!("user:{name} treats chart:1")),
+            json!({"op": "revoke_all", "subject": name}),
+        ] {
+            assert_eq!(is_verified(&mut node, change.clone()), is_somebody, "{change}");
+        }
+    }
+}
+
+#[test]
+fn a_block_of_a_renamed_users_old_name_is_unverified() {
     let block = change("write_tuple", "user:rosa.lind blocked chart:1");
     assert!(!is_verified(&mut after_a_rename(), block), "a block of a former name is verified");
 }
@@ -115,24 +133,21 @@ fn a_suspension_of_a_renamed_users_old_name_is_unverified() {
 }
 
 #[test]
-#[should_panic(expected = "misspelt blocks are verified")]
-fn known_issue_a_block_that_drops_a_domain_or_an_accent_is_verified() {
+fn a_block_that_drops_a_domain_or_an_accent_is_unverified() {
     let slips = [["tom@clinic.example", "tom"], ["zoë", "zoe"], ["d'arcy", "darcy"]];
     let passed = Vec::from_iter(slips.iter().filter(|[name, typed]| block_passes(name, typed)));
     assert!(passed.is_empty(), "misspelt blocks are verified: {passed:?}");
 }
 
 #[test]
-#[should_panic(expected = "misspelt revocations are verified")]
-fn known_issue_a_misspelt_revocation_of_access_through_a_group_is_verified() {
+fn a_misspelt_revocation_of_access_through_a_group_is_unverified() {
     let slips = [["tom@clinic.example", "tom"], ["zoë", "zoe"]];
     let passed = Vec::from_iter(slips.iter().filter(|[name, it]| revocation_passes(name, it)));
     assert!(passed.is_empty(), "misspelt revocations are verified: {passed:?}");
 }
 
 #[test]
-#[should_panic(expected = "a change for nobody's number is verified")]
-fn known_issue_a_staff_number_with_swapped_digits_is_verified() {
+fn a_staff_number_with_swapped_digits_is_unverified() {
     let passes = block_passes("n1234", "n1243") || revocation_passes("n1234", "n1243");
     assert!(!passes, "a change for nobody's number is verified");
 }

@@ -41,7 +41,7 @@ fn of_subject(op: &str, subject: &str) -> Value {
 
 #[test]
 fn deleting_a_kind_of_tuple_that_the_store_lacks_still_checks_the_access() {
-    let mut node = hospital(&["user:ana treats patient:1"]);
+    let mut node = hospital(&["user:ana treats patient:1", "user:bo treats patient:2"]);
     let receipt = delete(&mut node, "user:ana reader patient:1");
     assert_eq!(checks(&receipt.still_allowed), ["user:ana reader patient:1"]);
     assert_eq!(receipt.verdict(), AccessRemains);

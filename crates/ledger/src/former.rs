@@ -1,0 +1,123 @@
+//! Remembers the names of facts that have gone, so that a receipt can tell a repeat from a mistake.
+//!
+//! A name ends with its last fact. Only hashes are kept, and nothing but receipts reads them.
+
+use inforce_index::{Edge, Id, Relation, Space};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::reads::from_user;
+use crate::sorted_map::SortedMap;
+use crate::{Edition, Ledger};
+
+/// Once the newer half has this many hashes, the older one is forgotten.
+const HALF: usize = 250_000;
+
+/// What a name has been.
+#[derive(Clone, Copy)]
+pub(crate) enum Past<'a> {
+    /// It had a grant, a group or a tuple that can grant.
+    Holder,
+    /// Some fact mentioned it, and none does now.
+    Mentioned(Space),
+    /// A tuple of the store with this id mentioned it. An owner may learn no more than that.
+    InStore(&'a str),
+}
+
+impl Past<'_> {
+    fn hash(self, name: &[u8]) -> u64 {
+        let seed = match self {
+            Self::Holder => u64::MAX,
+            Self::Mentioned(space) => space as u64,
+            Self::InStore(id) => xxh3_64(id.as_bytes()),
+        };
+        xxh3_64_with_seed(name, seed)
+    }
+}
+
+/// The newer half, and the older. A clone shares everything.
+#[derive(Clone, Default)]
+pub(crate) struct FormerNames([SortedMap<u64, ()>; 2]);
+
+impl FormerNames {
+    pub(crate) fn of(halves: [Vec<u64>; 2]) -> Self {
+        let mut former = Self::default();
+        former.0.iter_mut().zip(halves).for_each(|(half, hashes)| insert(half, hashes));
+        former
+    }
+
+    pub(crate) fn halves(&self) -> impl Iterator<Item = impl Iterator<Item = u64>> {
+        self.0.iter().map(|half| half.iter().map(|(hash, ())| hash))
+    }
+
+    pub(crate) fn has(&self, past: Past<'_>, name: &str) -> bool {
+        let hash = past.hash(name.as_bytes());
+        self.0.iter().any(|half| half.get(hash).is_some())
+    }
+
+    fn add(&mut self, hashes: Vec<u64>) {
+        if self.0[0].len() >= HALF {
+            self.0[1] = std::mem::take(&mut self.0[0]);
+        }
+        insert(&mut self.0[0], hashes);
+    }
+}
+
+fn insert(half: &mut SortedMap<u64, ()>, mut hashes: Vec<u64>) {
+    hashes.sort_unstable();
+    hashes.dedup();
+    half.assign(&Vec::from_iter(hashes.into_iter().map(|it| (it, Some(())))), |_, _, _| ());
+}
+
+impl Ledger {
+    /// Remembers who had the `removed` edges, and the names that `end` with them.
+    pub(crate) fn remember(&mut self, removed: impl Iterator<Item = Edge>, end: &[(Space, Id)]) {
+        // A node that starts from an earlier release's snapshot would remember less than the others.
+        if self.edition < Edition::Third {
+            return;
+        }
+        let view = self.index.bare_view();
+        let mut buffer = Vec::new();
+        let mut hashes = Vec::with_capacity(2 * end.len());
+        let mut note = |past: Past<'_>, space, id| {
+            hashes.extend(view.name_in(space, id, &mut buffer).map(|name| past.hash(name)));
+        };
+        end.iter().for_each(|&(space, id)| note(Past::Mentioned(space), space, id));
+        let mut last_holder = None;
+        for edge in removed {
+            let is_held = match edge.relation {
+                Relation::Grants | Relation::Groups => true,
+                Relation::Objects | Relation::Usersets => {
+                    let label = self.stores.labels.get(&edge.to.0);
+                    let Some(label) = label.filter(|it| !it.is_dead && !it.is_shared()) else {
+                        continue;
+                    };
+                    for id in [edge.from, edge.action] {
+                        note(Past::InStore(&label.store), Space::Subject, id);
+                    }
+                    label.can_grant
+                }
+                _ => false,
+            };
+            let holder = from_user(edge).from;
+            if is_held && last_holder.replace(holder) != Some(holder) {
+                note(Past::Holder, Space::Subject, holder);
+            }
+        }
+        self.former.add(hashes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_forgotten_only_after_a_whole_half_of_newer_ones() {
+        let mut former = FormerNames::default();
+        former.add(vec![Past::Holder.hash(b"ana")]);
+        for (round, is_kept) in [(0, true), (1, true), (2, false)] {
+            former.add((round * HALF as u64..).take(HALF).collect());
+            assert_eq!(former.has(Past::Holder, "ana"), is_kept);
+        }
+    }
+}
