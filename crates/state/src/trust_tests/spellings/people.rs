@@ -406,3 +406,30 @@ fn a_copy_keeps_the_longer_of_a_persons_blocks() {
     assert_eq!(copy.state.ledger.next_expiry(), None);
     assert_eq!(["Ana", "ana", "ANA"].map(|it| copy.reads(it)), [false; 3]);
 }
+
+#[test]
+#[should_panic(expected = "the rename lifted her block")]
+fn known_issue_a_rename_sheds_the_tombstone_of_a_typed_spelling() {
+    let mut node = Node::with_charts();
+    let ana = node.hire(json!({"userName": "ana"}));
+    node.given([write("group:b#member", "blocked", "chart:17"), join("user:ana", "group/b")]);
+    node.given([of("revoke_all", "user:ana")]);
+    assert!(!node.reads("ana"));
+    assert!(node.provision(&revision(&ana, json!({"userName": "anna"}))));
+    assert!(!node.reads("anna"), "the rename lifted her block");
+}
+
+#[test]
+#[should_panic(expected = "a later block reaches her")]
+fn known_issue_a_removal_from_a_group_that_rows_could_block_leaves_a_tombstone() {
+    let mut node = Node::with_charts();
+    let nurses = group("nurses", &node.hire(json!({"userName": "ana"})));
+    node.given([json!({"op": "supply", "store": "s", "relation": "chart#blocked"})]);
+    assert!(node.provision(&nurses) && node.provision(&emptying(&nurses)));
+    let links = json!({"links": {"chart:17#blocked": ["group:nurses#member"]}});
+    let given: Given = links.to_string().parse().unwrap();
+    let scope = Scope { given: Some(&given), ..Scope::new("s") };
+    let question = Tuple::parse("user:ana", "reader", "chart:17").unwrap();
+    let reads = node.state.ledger.pin().relates(scope, question, &mut ()).unwrap();
+    assert!(reads, "a later block reaches her");
+}
