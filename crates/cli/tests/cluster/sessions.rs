@@ -412,3 +412,27 @@ async fn a_staged_rename_waits_for_the_session_that_its_deactivation_took_away()
     let waited = began.elapsed();
     assert!(waited >= Duration::from_secs(1), "the session had 1 s, and this took {waited:?}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the server has dropped the hold uncounted")]
+async fn known_issue_deleting_a_bound_store_takes_a_scoped_servers_hold_away() {
+    let cluster = cluster(1, 0).await;
+    let users = json!({"member": {"directly_related_user_types": [{"type": "user"}]}});
+    let group = json!({"type": "group", "relations": {"member": {"this": {}}}, "metadata": {"relations": users}});
+    let model = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, group]});
+    let changes = [
+        json!({"op": "create_store", "name": "cafe"}),
+        json!({"op": "write_model", "store": "cafe", "definition": model}),
+        json!({"op": "bind_groups", "store": "cafe", "relation": "member"}),
+        json!({"op": "join", "subject": "ana", "group": "group/staff"}),
+    ];
+    for (id, change) in changes.into_iter().enumerate() {
+        write(&cluster, 0, &id.to_string(), change).await;
+    }
+    run(&cluster, &["cert scope server-1 --stores cafe"]).await;
+    let mut session = hold(&cluster, 0, "user:ana member group:staff cafe").await;
+    write(&cluster, 0, "closed", json!({"op": "delete_store", "store": "cafe"})).await;
+    let event = session.lines.news().await;
+    let is_counted = matches!(event, Some(HoldEvent::Revoked { reason, .. }) if reason != HoldReason::NotCurrent);
+    assert!(is_counted, "the server has dropped the hold uncounted");
+}
