@@ -16,11 +16,15 @@ type Place<'a> = (Option<&'a str>, [&'a str; 3]);
 struct Extent {
     end_ms: u64,
     terms: Option<Terms>,
+    /// It then only blocks.
+    is_tombstone: bool,
 }
 
 impl Extent {
     fn covers(&self, other: &Self) -> bool {
-        self.end_ms >= other.end_ms && (self.terms.is_none() || self.terms == other.terms)
+        self.end_ms >= other.end_ms
+            && (!self.is_tombstone || other.is_tombstone)
+            && (self.terms.is_none() || self.terms == other.terms)
     }
 }
 
@@ -61,10 +65,11 @@ impl Ledger {
         };
         let end_ms = view.contains(edge).then(|| view.expiry(edge).unwrap_or(u64::MAX))?;
         // No limit counts a stored context, so one is read only if it is equal or ends the request.
-        let matters = new.terms.is_some() || end_ms > new.end_ms;
+        let matters = new.terms.is_some() || new.is_tombstone || end_ms > new.end_ms;
         let terms = (matters && op.tuple().is_some())
             .then(|| Terms::read(&view, edge).expect("the index is intact"));
-        Some(Extent { end_ms, terms: terms.flatten() })
+        let is_tombstone = op.tuple().is_some() && view.contains(edge.tombstone());
+        Some(Extent { end_ms, terms: terms.flatten(), is_tombstone })
     }
 }
 
@@ -74,6 +79,7 @@ fn is_limited(op: &Op<'_>) -> bool {
         Op::Grant { expires_unix_ms: Some(_), .. }
             | Op::WriteTuple { expires_unix_ms: Some(_), .. }
             | Op::WriteTuple { condition: Some(_), .. }
+            | Op::WriteTuple { tombstone: true, .. }
     )
 }
 
@@ -85,5 +91,6 @@ fn extent(op: &Op<'_>) -> Option<Extent> {
         _ => return None,
     };
     let terms = condition.map(|(name, context)| Terms::new(name, context));
-    Some(Extent { end_ms: end_ms.unwrap_or(u64::MAX), terms })
+    let is_tombstone = matches!(op, Op::WriteTuple { tombstone: true, .. });
+    Some(Extent { end_ms: end_ms.unwrap_or(u64::MAX), terms, is_tombstone })
 }

@@ -384,3 +384,19 @@ async fn a_report_is_not_imported_since_it_lacks_the_lockouts() {
     assert_eq!(fs::read_to_string(cluster.dir().join("out.csv")).unwrap(), report);
     assert_eq!(report, "reported_subject,action,resource\nana,read,ward/4\n");
 }
+
+#[tokio::test]
+async fn an_import_takes_no_tombstone_for_a_live_tuple() {
+    let cluster = Cluster::start(0).await;
+    cluster.hospital(&[]).await;
+    let import = async |user: &str, tombstone: bool, end: Option<&str>| {
+        let line = json!({"op": "write_tuple", "store": "h", "user": user, "relation": "blocked",
+                          "object": "patient:17", "tombstone": tombstone, "expires_at": end});
+        cluster.inforce("import -").feed(&lines([line])).await
+    };
+    cluster.write(["ana", "bo"].map(|it| reader(it).grant())).await;
+    import("user:ana", true, None).await.succeeded();
+    import("user:ana", false, Some("2100-01-01T00:00:00Z")).await.ended(1, "user:ana");
+    import("user:bo", false, None).await.succeeded();
+    import("user:bo", true, None).await.ended(0, "left out");
+}
