@@ -78,6 +78,9 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Direct links](direct-links.md) | `roster` and `drain` rely on a node only if every cache has its own link to it. | stands |
 | [Files and directories](files-and-directories.md) | Files are replaced in one way, and a checksum covers a whole file. | stands |
 | [Versions](versions.md) | Compatibility begins with release 0.1, and the leader raises the cluster version. | stands |
+| [Hearing of a restore](hearing-of-a-restore.md) | A server that has been absent asks every address before it answers, and new nodes retire old ones. | stands |
+| [Plans after a skip](plans-after-a-skip.md) | Each later request is judged again and applied whole, unless it had been turned down. | stands |
+| [Replaying 0.2](replaying-0.2.md) | Entries of release 0.2 replay by that release's rules. | stands |
 
 ## The state and its checks
 
@@ -136,6 +139,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The audit trail](audit-trail.md) | The trail is part of the replicated state, so no write waits for it. | stands |
 | [The decision log](decision-log.md) | Each process buffers its own record of checks, and drops lines rather than block. | stands |
 | [The console](console.md) | The console shows a write's own stages, and says "done" only when the write is in force. | stands |
+| [One person, several spellings](people.md) | Whatever denies one spelling of a provider's user denies all. | stands |
+| [Starved requests](starved-requests.md) | A large request is one entry once 10 of its plans are spoilt. | stands |
 
 ## Security
 
@@ -207,6 +212,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [A first reading](runs/first-reading.md) | the packages, the example and a cluster with two sites, from the manual alone |
 | [Runs of the fault tests](runs/fault-test-runs.md) | every recorded run of the fault tests and of the simulation, and why some failed |
 | [Checks of the promises](runs/promise-checks.md) | every check from outside, by somebody who wrote none of the code, and each promise that it found broken |
+| [Checks of the promises, towards 0.3](runs/promise-checks-0.3.md) | the same, since release 0.2 |
 | [Runs of the benchmark](runs/benchmark-runs.md) | what each commit and each setup measured |
 | [Real machines](runs/real-machines.md) | what a real network showed that loopback hides |
 | [The lease tree on separate machines](runs/tree-on-machines.md) | 10,000 caches behind relays, in one site and in 8 |

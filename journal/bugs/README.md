@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 1 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 248 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 15 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 328 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
 
@@ -47,6 +47,21 @@ An acknowledged change, or its audit trail, was lost.
 | [A restore that failed half way deleted the audit segments that its replay had made](failed_restore_drops_replayed_trail.md) | mended |
 | [A migration that a restore had ended deleted the store that the restore had brought back](failed_migration_deletes_restored_store.md) | mended |
 | [`skip` ended a seal](skip_unseals_the_cluster.md) | mended |
+| [A backup that raced a trim lacked audit segments, and exited with 0](backup_races_a_trim.md) | mended |
+| [A held cluster turned a provider away for good, and a leaver stayed in](held_read_loses_a_deactivation.md) | mended |
+| [The code after release 0.2 could not open its disks, backups or archives](newer_code_could_not_open_0_2.md) | mended |
+| [The retry of a refused keyless write undid a revocation](refused_write_is_repeated.md) | mended |
+| [The retry of a refused write of two tuples undid a revocation](refused_write_of_two_is_repeated.md) | mended |
+| [A rename that merged two spellings could shorten a grant or a block](rename_shortens_merged_facts.md) | mended |
+| [A restore from a rehearsal's backup understated its gap](restored_rehearsal_hides_its_gap.md) | mended |
+| [After a skip, a request that had been refused applied](skip_applies_a_refused_request.md) | mended |
+| [A skip dropped a later model in silence](skip_drops_a_later_model.md) | mended |
+| [After a skip, later large requests applied to other people](skip_garbles_later_large_requests.md) | mended |
+| [After a skip, a later change ran out of fuel and vanished](skip_starves_a_later_change.md) | mended |
+| [Skipping one piece lost a whole offboarding, and nothing named its people](skipped_piece_loses_its_request.md) | mended |
+| [After an undo, a provider's removal succeeded and left the member in](undo_loses_a_providers_removal.md) | mended |
+| [Undoing a mistake lifted the lock-outs that the held cluster had taken](undo_overrides_lockouts_of_the_hold.md) | mended |
+| [A node that woke from a freeze sent on an abandoned grant, which undid a later revocation](woken_node_resends_a_grant.md) | mended |
 
 ## Stale answers
 
@@ -88,6 +103,17 @@ A check allowed what had been revoked, had expired, or was never so.
 | [The word of an excused node had writes acknowledged before they were in force](excused_node_puts_writes_in_force.md) | mended |
 | [Servers answered by a very large request that then crashed every node, and was skipped](skipped_entry_was_served.md) | mended |
 | [`skip` dropped an entry that servers could have used, without `--accept-loss`](skip_calls_a_used_entry_unused.md) | mended |
+| [A provider's deactivation returned while a held session was open](deactivation_outruns_its_holds.md) | mended |
+| [A server that had enrolled again never heard of a restore](enrolled_server_misses_restore.md) | mended |
+| [A receipt does not mention an open session whose hold had lapsed](lapsed_hold_gets_a_clean_receipt.md) | **open** |
+| [A retry through OpenFGA's API returned while the session that it had revoked was open](openfga_retry_outruns_the_hold.md) | mended |
+| [A relay that had been paused could pass on a late clock](paused_relay_passes_a_late_clock.md) | mended |
+| [After a plain excuse, the token of a lost revocation passed](plain_excuse_honours_lost_token.md) | mended |
+| [A retired node answered root from the replaced history](retired_node_answers_reads.md) | mended |
+| [A signal parted a command from its hold](signal_frees_held_command.md) | mended |
+| [A staged request stored a grant that had expired before its commit](staged_grant_outlives_its_commit.md) | mended |
+| [A server that was away during a restore answered from the old nodes](stalled_server_misses_restore.md) | mended |
+| [Unbinding or deleting a bound store does not wait for a scoped server's sessions](unbinding_outruns_scoped_holds.md) | **open** |
 
 ## Security
 
@@ -126,6 +152,13 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [An administrator with a scope over a plain group's memberships could make a person's checks fail](scope_puts_person_in_too_many_groups.md) | mended |
 | [An operator could move the leadership after her dismissal](dismissed_operator_drains.md) | mended |
 | [A refused rename told the identity provider one of the person's tuples](provider_reads_tuples.md) | mended |
+| [An administrator who was spelt in another case outlasted her user](admin_in_other_case_outlasts_user.md) | mended |
+| [A deleted administrator's token worked again once a newcomer had her name](deleted_admin_comes_back.md) | mended |
+| [An enrolment token that had ended works again when its issuer is resumed](ended_enrolment_token_returns.md) | **open** |
+| [One revocation by a store's owner stopped every node, and her other receipts were false](owners_receipt_stops_every_node.md) | mended |
+| [After a restore, revoking a server let its newer key in](revoking_a_server_lets_it_in.md) | mended |
+| [A worker that ran as root answered from the region of whoever came first to `/dev/shm`](root-worker-believes-first-comer.md) | mended |
+| [A scoped administrator reached other stores through the right to break the glass](scope_spreads_the_glass.md) | mended |
 
 ## Wrong answers
 
@@ -179,6 +212,47 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [An enrolment that failed could give the wrong reason](enrolment_hides_its_reason.md) | mended |
 | [A learner with a disk from before a restore blamed the voters' disks](learner_blames_the_voters.md) | mended |
 | [A condition with a macro over a number was accepted, where OpenFGA refuses it](macro_through_a_scalar.md) | mended |
+| [AuthZEN refused an optional part that was null](authzen_refuses_null.md) | mended |
+| [Cerbos's form lost the block on a chart with a large id](cerbos-form-lists-blocked-row.md) | mended |
+| [A deactivation missed the lower case of a name with an ß](deactivation_misses_lower_case.md) | mended |
+| [Django listed a chart by a row that its queryset leaves out](django-lists-by-a-former-row.md) | mended |
+| [A store cannot be copied if one person's blocks have different conditions](export_cannot_be_imported.md) | **open** |
+| [Half an import lifts a block on access that comes from a link](half-an-import-lifts-a-block-on-rows.md) | **open** |
+| [A command whose only argument was a name such as -h exited with 0](help_passes_for_success.md) | mended |
+| [An import deleted a standing block, and any write shortened one in silence](import_shortens_a_block.md) | mended |
+| [An import took a tombstone for a live tuple](import_takes_a_tombstone_for_a_tuple.md) | mended |
+| [With Gson 2.10, Java took an anonymous list of links for no link](java-drops-anonymous-links.md) | mended |
+| [Java stored a tuple's context under other keys](java_renames_context_keys.md) | mended |
+| [A contextual tuple admitted a leaver under another spelling](leaver_keeps_contextual_access.md) | mended |
+| [A wildcard admitted a leaver who was checked in capitals](leaver_keeps_wildcard_in_capitals.md) | mended |
+| [A handle that was given a chart's new ward kept the old one too](link-given-twice-is-united.md) | mended |
+| [A request of over 1,024 changes was not searched for other cases](long_list_hides_other_case.md) | mended |
+| [A migration failed on a tuple whose parameter a newer model had renamed](migration_fails_on_an_old_parameter.md) | mended |
+| [A migration stopped a live store of the same name](migration_takes_a_live_name.md) | mended |
+| [A new model lifted a block on an application's rows, and was verified](model_lifts_block_on_rows.md) | mended |
+| [Node wrote a tuple without the value that was `undefined`, so each check could bring its own](node-drops-undefined-context.md) | mended |
+| [A plan dropped the block of a hidden group, unless its relation was supplied](plan-drops-hidden-block.md) | mended |
+| [A precondition was judged by a grant whose time had passed](precondition_passes_on_overdue_grant.md) | mended |
+| [A provider's removal from a blocked group gave access](provider_removal_lifts_block.md) | mended |
+| [A change of case lifted a patient's block](recased_name_sheds_its_block.md) | mended |
+| [A removal was verified while a second spelling kept the access](removal_spares_second_spelling.md) | mended |
+| [A restore from a machine with a slow clock changed answers about the past](restore_misdates_the_past.md) | mended |
+| [After a restore, a provider's group could put people under a name that had gone elsewhere](restored_group_keeps_lost_name.md) | mended |
+| [A SCIM removal with an empty list got a 204, and removed nobody](scim-removal-with-empty-list.md) | mended |
+| [A SCIM search with `Filter` found everybody](scim-search-ignores-its-filter.md) | mended |
+| [A skip changes an earlier entry's `in_force_by`](skip_changes_in_force_by.md) | **open** |
+| [Sound sign-in tokens in rare forms were refused as forged](sound_tokens_are_refused.md) | mended |
+| [`unknown_subject` let a name pass whose last fact had gone](spare_name_counts_as_known.md) | mended |
+| [A search that joined a chart's teams escaped one team's block](sqlalchemy-join-escapes-block.md) | mended |
+| [SQLAlchemy listed a blocked chart if its column's type converted values](sqlalchemy-lists-blocked-rows.md) | mended |
+| [A page with `joinedload` raised an error if it had a plan's condition](sqlalchemy-page-with-joinedload-fails.md) | mended |
+| [On SQLite, a list showed a chart whose team barred the reader](sqlite-filter-misses-integers.md) | mended |
+| [One working server hid those that knew of two histories](status_hides_two_histories.md) | mended |
+| [Suspending a firm spared a member's other spelling](suspended_firm_spares_other_case.md) | mended |
+| [Suspending a provider's user missed the lower case](suspension_misses_lower_case.md) | mended |
+| [The trail and a watch miss a lock-out's other spellings](trail_misses_other_spellings.md) | **open** |
+| [Undoing a mistake merged the later requests](undo_merges_requests.md) | mended |
+| [After the upgrade from 0.2, the retry of a binding got a 409](upgrade_refuses_a_retried_binding.md) | mended |
 
 ## Crashes and hangs
 
@@ -241,6 +315,12 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [A node or an agent could end without logging why](member_ends_without_a_word.md) | mended |
 | [A log that was stopped during its repair could keep its files locked](stopped_repair_keeps_its_files.md) | mended |
 | [Five things did not match the software that inforce relies on](mismatches_with_other_software.md) | mended |
+| [A snapshot over a shorter tail of a later term spoiled the log](later_tail_outlasts_a_snapshot.md) | mended |
+| [The leader deadlocked when holds closed beside bulk writes](leader_deadlocks_with_holds.md) | mended |
+| [A question could keep a core busy without end](model_diff_never_ends.md) | mended |
+| [One plan took an agent to 1.2 GB](plan-fills-the-agent.md) | mended |
+| [A stream of removals starved a large request, and every grant waited with it](removals_starve_an_offboarding.md) | mended |
+| [A change that was noted twice at one position could stop every node](repeats_table_panics.md) | mended |
 
 ## Time and recovery
 
@@ -313,6 +393,20 @@ A promise about time or recovery was broken.
 | [An audit segment on a bad sector was never fetched again](unreadable_segment_is_not_mended.md) | mended |
 | [After a mass expiry, a change to a model gets a 503 until the sweep is over](mass_expiry_delays_models.md) | no bug. The refusal is documented and retryable, changes nothing, and ends by itself. |
 | [A forced `init` that began as its nodes came up did not listen, and servers refused until a release](founding_does_not_listen.md) | mended |
+| [`status` and `doctor` call a healthy relay lagging](busy_relay_is_called_lagging.md) | **open** |
+| [A distant site refuses checks when all its relays fall silent](distant_site_refuses_without_relays.md) | **open** |
+| [A held script's job was killed without SIGTERM](held_job_gets_no_sigterm.md) | mended |
+| [One application's holds can cost the others on its server](holds_crowd_a_server.md) | **open** |
+| [A command said that no node had answered, although one had refused it](last-attempt-hides-the-refusal.md) | mended |
+| [A muted server answered for longer than its adaptive lease](muted_server_outlasts_an_adaptive_lease.md) | mended |
+| [A page of 450 checks with links failed, and then plain checks did](page-of-links-shuns-neighbours.md) | mended |
+| [A worker that had been paused refused a check on a healthy server](paused-worker-refuses.md) | mended |
+| [A server that starts beside relays that cannot serve does not turn to the nodes](restarted_agent_shuns_the_nodes.md) | **open** |
+| [A site that returns delays writes a second time](returning_site_delays_writes_again.md) | **open** |
+| [A scoped relay that loads afresh makes its servers reload too](scoped_relay_reloads_its_servers.md) | **open** |
+| [Nodes that are cut off from each other end every held session](split_nodes_end_every_hold.md) | **open** |
+| [Two nodes of three could be drained at once](two_nodes_are_drained_at_once.md) | mended |
+| [Behind the example for nginx, a large upload got a 503 for ever](upload_looks_like_a_refusal.md) | mended |
 
 ## Changed tests
 
@@ -324,6 +418,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [The fixes to budgets and the ceiling](changed-tests/budgets.md)
 - [The fixes to floods of costly requests and of handshakes](changed-tests/floods.md)
 - [The tree, stages and reads: a second reading](changed-tests/second-reading-of-the-tree.md)
+- [Holds, scopes and the fixes of 0.3: a second reading](changed-tests/second-reading-of-0.3.md)
 - [The fixes to very large requests](changed-tests/large.md)
 - [The allowance for skew between hosts](changed-tests/skew.md)
 - [The fixes to the feed, the caches and logging](changed-tests/leases.md)

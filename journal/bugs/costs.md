@@ -149,3 +149,34 @@ The log's entries, snapshots, audit segments and their hashes, backups, the arch
 | A slash is refused in a model's type and in a SCIM `userName`, and a path in a node's URL. | [types](lockout_misses_slashed_type.md), [users](deactivation_misses_slashed_name.md), [URLs](url_path_is_dropped.md) |
 | Nodes and agents ignore SIGHUP, so closing a terminal does not stop them. | [silent ends](member_ends_without_a_word.md) |
 | `no_room` has the status 422, and `--help` beside other arguments exits with 2. | [`no_room`](no_room_settles_nothing.md), [help](check_of_dash_h_is_allowed.md) |
+
+## Release 0.3
+
+Release 0.2 (`a1a4c50e`) and `d4bc52b0` ran alternately, 3 times each, on an idle machine of 32 cores. No answer was stale or wrong, and no slowing shows beside the spread between runs.
+The commands were `inforce-lab bench models grants hospital --tuples 200000 --rounds 1` and `inforce-lab bench steady --servers 20 --grants 200000 --seconds 10`.
+
+| each run | 0.2 | `d4bc52b0` |
+| --- | --- | --- |
+| a check of a grant, p50 in ns | 411, 591, 571 | 621, 421, 421 |
+| the same, p99 | 751, 922, 922 | 1,000, 801, 791 |
+| a check under the hospital's model, p50 in µs | 2.52, 3.80, 2.17 | 2.36, 2.31, 2.23 |
+| the same, p99 | 6.71, 8.70, 5.14 | 6.98, 6.41, 6.15 |
+| a write's wait, p50 in ms | 3.68, 3.67, 3.49 | 3.42, 3.44, 3.38 |
+| the longest wait | 10.0, 7.81, 7.30 | 11.7, 10.8, 7.06 |
+
+That data has no provider's users, so a check of somebody with several spellings was not timed. Nor were these:
+
+| cost | fix |
+| --- | --- |
+| Members of 0.2 and 0.3 do not work together, so the upgrade needs an outage. The log, snapshots, the region and the links have new formats. | [replaying 0.2](../replaying-0.2.md) |
+| A scoped server learns the name of each of the provider's users, past and present. | [spellings](../people.md) |
+| A request that the log turns down takes a second entry, and waits for it. | [skips](skip_applies_a_refused_request.md) |
+| A large request whose 10 plans are spoilt holds the log in one piece, and lock-outs wait for it. | [starvation](removals_starve_an_offboarding.md) |
+| Nodes ping each other 10 times a second, and a write waits one more round trip after a silence. | [woken nodes](woken_node_resends_a_grant.md) |
+| A silent node delays a server's first answer by 250 ms to 3 s. | [restores](stalled_server_misses_restore.md) |
+| A distant silent server delays a write by one more round. | [leases](muted_server_outlasts_an_adaptive_lease.md) |
+| Every excuse makes the servers load the state again. | [excuses](plain_excuse_honours_lost_token.md) |
+| A precondition on an overdue grant waits for its expiry. | [preconditions](precondition_passes_on_overdue_grant.md) |
+| A provider's update may wait about 1 s for anybody's closing session. | [holds](deactivation_outruns_its_holds.md) |
+| A release reads the trail since the restore. | [undoing](undo_overrides_lockouts_of_the_hold.md) |
+| A drain takes 0.3 s longer. | [drains](two_nodes_are_drained_at_once.md) |

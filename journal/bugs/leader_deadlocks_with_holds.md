@@ -8,6 +8,6 @@ State: mended.
 
 **Fix.** The intake copies the position first. A leader that is stuck in some other such way would still keep its place.
 
-**Test.** None yet.
+**Test.** None in the tree: two attempts to force that order in one process passed with the bug too. The tester's load, which had stopped the leader within 6 s, ran for 120 s and 71,284 writes after the fix.
 
 **Cost.** None.
