@@ -1,6 +1,6 @@
 # Two nodes of three could be drained at once
 
-State: mended.
+State: open, in part.
 
 **How it showed.** In independent testing of a1a4c50e, two operators each drained one node of 3. Both commands said that their node could be stopped, and once both had been, every server refused.
 
@@ -11,4 +11,6 @@ We did not put the claim in the log. It would then need an entry to end it, and 
 
 **Test.** The cluster's `of_two_drains_one_waits_until_the_other_node_has_restarted`.
 
-**Cost.** A drain takes 0.3 s longer. Somebody who drains one node and then wants another waits for 5 minutes, or passes `--force`. The claim is lost if the node that drove the drain restarts.
+**Cost.** A drain takes 0.3 s longer. Somebody who drains one node and then wants another waits for 5 minutes, or passes `--force`.
+
+**What remains.** The claim is lost if the node that drove the drain restarts. A tester of this fix also lost it by stalling the drained node for 1.3 s, which passes for a restart. No test shows either.

@@ -14,7 +14,7 @@ use inforce_index::Delta;
 use inforce_ledger::{Op, Outcome, Request};
 use inforce_log::{Body, Committed};
 use inforce_protocol::Position;
-use inforce_rights::Credential;
+use inforce_rights::{Credential, Refusal};
 use serde::de::DeserializeOwned;
 
 use super::{Judgement, StageCommand, Step, Verdict};
@@ -32,7 +32,7 @@ pub(crate) struct Hindsight {
 }
 
 /// What an entry's success would have ended.
-#[derive(PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 enum Effort {
     Stage(u64),
     Job(u64),
@@ -50,33 +50,62 @@ fn request_in(entry: &[u8]) -> Option<Effort> {
     Some(Effort::Request(actor, id))
 }
 
-/// The last attempt so far of each effort, with its rank: its fuel, or its number among a stage's steps.
+/// Follows each effort through the entries after a skipped one.
 #[derive(Default)]
 struct Attempts {
+    /// The last attempt so far of each effort, with its number if it is a stage's step.
     latest: HashMap<Effort, (Position, u32)>,
     open_stage: Option<u64>,
     /// Its stage, and its number there.
     first_step: Option<(u64, u32)>,
+    /// The request of each stage.
+    staged: HashMap<u64, Option<Effort>>,
+    /// The request of each attempt, and the attempts of each request.
+    requests: HashMap<Position, Effort>,
+    of_request: HashMap<Effort, Vec<Position>>,
     hindsight: Hindsight,
 }
 
 impl Attempts {
-    /// The leader goes on with `effort`. A repeat of an attempt that succeeded has no higher `rank`.
+    /// The leader goes on with `effort`. A repeat of a step has no higher `rank`.
     fn go_on(&mut self, effort: Option<Effort>, rank: u32) {
         let earlier = effort.and_then(|it| self.latest.remove(&it));
         self.hindsight.undecided.extend(earlier.filter(|it| it.1 < rank).map(|it| it.0));
     }
 
+    /// The entry at `position` works on `request`. An earlier attempt keeps the fuel that it had.
+    fn work_on(&mut self, request: Option<Effort>, position: Position) {
+        self.go_on(request.clone(), u32::MAX);
+        if let Some(request) = request {
+            self.requests.insert(position, request.clone());
+            self.of_request.entry(request).or_default().push(position);
+        }
+    }
+
+    /// A key keeps such an outcome, so it was also that of any earlier attempt whose sender had left.
+    fn decline(&mut self, position: Position, reply: &Bytes) {
+        let outcome = postcard::from_bytes::<Result<Outcome, Refusal>>(reply);
+        let is_kept =
+            matches!(outcome, Ok(Ok(Outcome::PreconditionFailed { .. } | Outcome::Refused(_))));
+        let attempts = self.requests.get(&position).filter(|_| is_kept);
+        let attempts = attempts.and_then(|it| self.of_request.get_mut(it));
+        let earlier = attempts.into_iter().flat_map(|all| all.extract_if(.., |it| *it < position));
+        for attempt in earlier {
+            self.hindsight.declined.entry(attempt).or_insert_with(|| reply.clone());
+        }
+        self.hindsight.declined.insert(position, reply.clone());
+    }
+
     fn note(&mut self, position: Position, command: Command, rest: &[u8]) {
         let mut attempt = None;
         match command {
-            Command::Fueled(fuel) => {
-                self.go_on(request_in(rest), fuel);
-                attempt = request_in(rest).map(|it| (it, fuel));
+            Command::Fueled(_) => {
+                self.work_on(request_in(rest), position);
+                attempt = request_in(rest).map(|it| (it, 0));
             }
-            Command::SearchedInSecond(_) => self.go_on(request_in(rest), u32::MAX),
+            Command::SearchedInSecond(_) => self.work_on(request_in(rest), position),
             Command::Searched(search) => {
-                self.go_on(request_in(rest), u32::MAX);
+                self.work_on(request_in(rest), position);
                 self.go_on(Some(Effort::Job(search.premise.job)), u32::MAX);
                 attempt = Some((Effort::Job(search.premise.job), 0));
             }
@@ -84,12 +113,11 @@ impl Attempts {
                 self.open_stage = Some(id);
                 self.first_step.get_or_insert((id, nth));
                 self.go_on(Some(Effort::Stage(id)), nth);
-                match step {
-                    Step::Bytes => self.go_on(request_in(rest), u32::MAX),
-                    Step::Commit(_) | Step::CommitInSecond(..) => {
-                        attempt = Some((Effort::Stage(id), nth));
-                    }
-                    _ => {}
+                // A stage's first step has the start of its request.
+                let request = self.staged.entry(id).or_insert_with(|| request_in(rest)).clone();
+                self.work_on(request, position);
+                if let Step::Commit(_) | Step::CommitInSecond(..) = step {
+                    attempt = Some((Effort::Stage(id), nth));
                 }
             }
             Command::Stage(StageCommand::Abort) => {
@@ -97,9 +125,7 @@ impl Attempts {
             }
             Command::Stage(StageCommand::Open { id, .. }) => self.open_stage = Some(id),
             Command::Declined(of) if rest.is_empty() => _ = self.hindsight.undecided.insert(of),
-            Command::Declined(of) => {
-                self.hindsight.declined.insert(of, Bytes::copy_from_slice(rest));
-            }
+            Command::Declined(of) => self.decline(of, &Bytes::copy_from_slice(rest)),
             _ => {}
         }
         self.latest.extend(attempt.map(|(effort, rank)| (effort, (position, rank))));
@@ -110,6 +136,8 @@ impl State {
     /// Takes note that an entry is about to be skipped, and that these come `later`.
     pub fn prepare_skip(&mut self, later: &[Committed]) {
         let mut attempts = Attempts::default();
+        let begun = self.staging.as_ref().filter(|_| !self.staged_entry.is_empty());
+        attempts.staged.extend(begun.map(|it| (it.id, request_in(&self.staged_entry))));
         for entry in later {
             if let Body::Proposed { command: Some(command), .. } = &entry.body
                 && let Ok((command, rest)) = Command::decode(command)

@@ -132,3 +132,44 @@ fn a_staged_offboarding_outlasts_the_skip_of_one_of_its_pieces() {
     let node = logger.without(piece);
     assert!((0..COUNT).all(|it| !node.allows(it)));
 }
+
+#[test]
+fn an_offboarding_does_not_move_to_an_attempt_that_ran_out_of_fuel() {
+    for is_staged in [false, true] {
+        let mut leader = Leader::new();
+        leader.given(grants(0..COUNT));
+        let mut logger = Logger::after(leader);
+        logger.log(write([on_ward("grant", "a-new-name")]));
+        let leavers = (0..if is_staged { COUNT } else { 1 }).map(|it| of("revoke_all", it));
+        let request = write(leavers.chain([of("revoke_all", "ana")]));
+        let mut job = logger.job(request.clone());
+        let commit = is_staged.then(|| logger.prepare(&mut job));
+        assert!(logger.log(command::fueled(1, &request)).is_empty());
+        logger.log(write([on_ward("grant", "ana")]));
+        if let Some(commit) = commit {
+            if logger.log(commit).is_empty() {
+                logger.finish(job);
+            }
+        } else {
+            for fuel in [1, 1_000] {
+                logger.log(command::fueled(fuel, &request));
+            }
+        }
+        assert!(!logger.leader.allows("ana"));
+        assert!(!logger.without(0).allows("ana"), "staged: {is_staged}");
+    }
+}
+
+#[test]
+fn a_refusal_that_only_a_retry_heard_holds_for_the_first_attempt() {
+    let mut leader = Leader::new();
+    leader.given([on_ward("grant", "ana")]);
+    let mut logger = Logger::after(leader);
+    logger.log(write([on_ward("revoke", "ana")]));
+    let wanted = json!({"must": "exist", "subject": "ana", "action": "read", "resource": "ward"});
+    let request = json!({"preconditions": [wanted], "changes": [on_ward("grant", "locum")]});
+    let request = command::fueled(1_000, &write_as(&Actor::root(), request));
+    logger.log(request.clone());
+    assert_ne!(reply(&logger.answer(&request)), APPLIED);
+    assert!(!logger.without(0).allows("locum"));
+}
