@@ -17,3 +17,5 @@ State: mended.
 **Test.** `no_release_passes_while_left_out_changes_have_undone_a_lockout_of_the_hold`, and the unit tests in the node's `archive/lifted.rs`.
 
 **Cost.** A false lock-out of the hold can be lifted only after the release. A release needs the part of the trail that was written since the restore.
+
+**Review.** A tester of this fix got a release to pass in two ways, which stay open. Root's offboarding shared its request with a plain `revoke`. Or the held cluster's backup was restored again before the release, since the search stops at the newest restore.
