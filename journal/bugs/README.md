@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 15 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 328 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 21 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 337 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
 
@@ -159,6 +159,7 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [After a restore, revoking a server let its newer key in](revoking_a_server_lets_it_in.md) | mended |
 | [A worker that ran as root answered from the region of whoever came first to `/dev/shm`](root-worker-believes-first-comer.md) | mended |
 | [A scoped administrator reached other stores through the right to break the glass](scope_spreads_the_glass.md) | mended |
+| [An administrator can stay locked out although her user is active](active_users_admin_stays_locked_out.md) | **open** |
 
 ## Wrong answers
 
@@ -253,6 +254,20 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [The trail and a watch miss a lock-out's other spellings](trail_misses_other_spellings.md) | **open** |
 | [Undoing a mistake merged the later requests](undo_merges_requests.md) | mended |
 | [After the upgrade from 0.2, the retry of a binding got a 409](upgrade_refuses_a_retried_binding.md) | mended |
+| [A copy of a store kept only the weaker of a person's two blocks](copy_weakens_a_persons_block.md) | mended |
+| [Deleting a permission that the model only subtracts is verified](deleted_permission_is_verified.md) | **open** |
+| [After the upgrade, `audit explain` allowed a spelling that servers denied](explain_allows_after_upgrade.md) | mended |
+| [A removal or a block of a name that was nobody's was verified](name_of_nobody_is_verified.md) | mended |
+| [A block was verified while a pinned model still allowed](pinned_model_keeps_verified_access.md) | mended |
+| [A filter can select a row whose block names another spelling](plan_misses_a_spelling.md) | **open** |
+| [Plans, lists and copies missed the provider's own spelling of a blocked user](providers_spelling_is_unknown.md) | mended |
+| [A block on a group can deny somebody whom the provider took out of it earlier](removal_leaves_needless_tombstone.md) | **open** |
+| [A provider's rename lifted blocks that an application's rows supply](rename_lifts_block_on_rows.md) | mended |
+| [A rename lifts a block that had followed `user:ana` out of a group](rename_sheds_typed_tombstone.md) | **open** |
+| [A removal was verified while an application's rows still gave the access](rows_keep_verified_access.md) | mended |
+| [A SCIM search whose `=` was encoded found everybody](scim_search_with_encoded_equals.md) | mended |
+| [A skip moved an offboarding ahead of a grant that it had removed](skip_moves_an_offboarding.md) | mended |
+| [SQLAlchemy listed every chart if a `many` value came from a joined table](sqlalchemy_unties_the_row.md) | mended |
 
 ## Crashes and hangs
 
@@ -405,7 +420,7 @@ A promise about time or recovery was broken.
 | [A site that returns delays writes a second time](returning_site_delays_writes_again.md) | **open** |
 | [A scoped relay that loads afresh makes its servers reload too](scoped_relay_reloads_its_servers.md) | **open** |
 | [Nodes that are cut off from each other end every held session](split_nodes_end_every_hold.md) | **open** |
-| [Two nodes of three could be drained at once](two_nodes_are_drained_at_once.md) | mended |
+| [Two nodes of three could be drained at once](two_nodes_are_drained_at_once.md) | **open** |
 | [Behind the example for nginx, a large upload got a 503 for ever](upload_looks_like_a_refusal.md) | mended |
 
 ## Changed tests
