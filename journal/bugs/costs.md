@@ -180,5 +180,5 @@ That data has no provider's users, so a check of somebody with several spellings
 | A provider's update may wait about 1 s for anybody's closing session. | [holds](deactivation_outruns_its_holds.md) |
 | A release reads the trail since the restore. | [undoing](undo_overrides_lockouts_of_the_hold.md) |
 | A node and its snapshots keep up to about 500,000 hashes of names that have gone. This and the next came after `d4bc52b0`. | [names of nobody](name_of_nobody_is_verified.md) |
-| Older models add up to 4 times a receipt's budget. | [pinned models](pinned_model_keeps_verified_access.md) |
+| A receipt judges older models too, within one more budget. | [pinned models](pinned_model_keeps_verified_access.md) |
 | A drain takes 0.3 s longer. | [drains](two_nodes_are_drained_at_once.md) |
