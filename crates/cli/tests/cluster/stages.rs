@@ -200,24 +200,31 @@ async fn a_backup_from_inside_a_stage_has_none_of_the_request_and_the_archive_ha
     let _archiver = cluster.archiver().await;
     for round in 0..5 {
         let request = hiring(round);
-        // One takes about as long as the stage, so they overlap.
+        // One takes about as long as the stage, so they overlap, and go the shorter way.
+        let leader = cluster.leader_index().await;
+        let url = &cluster.nodes()[leader].url;
         let first_inside = cluster.write([]).await.position.0 + 15;
         let taken = Cell::new(None);
         let back_up = async |first: u32| {
             tokio::time::sleep(first * 2 * DELAY).await;
             for nth in (first..).step_by(4).take_while(|_| taken.get().is_none()) {
-                let command = format!("backup {round}-{nth}.bak --json");
+                let command = format!("backup {round}-{nth}.bak --json --url {url}");
                 let position = cluster.inforce(&command).run().await.json()["position"].as_u64();
                 let inside = position.filter(|&it| it >= first_inside).map(|it| (it, nth));
                 taken.set(taken.get().into_iter().chain(inside).min());
             }
         };
         let backups = futures_util::future::join_all((0..4).map(back_up));
-        let write = async { tokio::join!(cluster.insist(0, &request), backups).0 };
+        let send = async {
+            tokio::time::sleep(3 * DELAY).await;
+            cluster.insist((leader + 1) % 3, &request).await
+        };
+        let write = async { tokio::join!(send, backups).0 };
         let is_taken = eventually("a backup is taken", async || taken.get().is_some());
         let (reply, ()) = cluster.inside_a_stage(round, write, is_taken).await;
         let (position, nth) = taken.get().unwrap();
-        if position >= reply.write.position.0 {
+        // The stage has over 25 entries, so these are within it.
+        if !(1..=25).contains(&reply.write.position.0.saturating_sub(position)) {
             continue;
         }
         cluster.wait_for_archive().await;
