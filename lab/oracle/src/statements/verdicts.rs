@@ -107,6 +107,35 @@ impl Scene<'_> {
         !is_user && !has_tuple && !holders.any(|it| it.entity == entity)
     }
 
+    /// Whether facts that stand have each name of a removal in the same place, and give its subject something.
+    fn has_known_names(&self, change: &Change) -> bool {
+        let world = &self.before.world;
+        match *change {
+            Change::Revoke(grant) => {
+                world.grants.keys().any(|it| it.subject == grant.subject)
+                    && world.grants.keys().any(|it| it.action == grant.action)
+                    && world.grants.keys().any(|it| it.resource == grant.resource)
+            }
+            Change::Leave(link) | Change::UnsetParent(link) => {
+                let all =
+                    if let Change::Leave(_) = change { &world.memberships } else { &world.parents };
+                all.iter()
+                    .any(|it| it.below == link.below && it.above.entity != Entity::Deactivated)
+                    && all.iter().any(|it| it.above == link.above)
+            }
+            Change::DeleteTuple(store, tuple) => {
+                let store = &world.stores[&store];
+                // A group is nobody while it has no members.
+                matches!(tuple.user, User::One(_))
+                    && store
+                        .live_tuples()
+                        .any(|it| it.0.user == tuple.user && !store.can_deny(it.0))
+                    && store.live_tuples().any(|it| it.0.object == tuple.object)
+            }
+            _ => true,
+        }
+    }
+
     /// Whether a removal names a fact that once stood, and no name that the provider has given up.
     fn is_repeat(&self, change: &Change) -> bool {
         let subject = change.mentions().subjects.first().copied();
@@ -144,9 +173,14 @@ impl Scene<'_> {
                 self.is_nobody(name) || self.has_nothing_to_lose(name.entity)
             }
             Change::WriteTuple(new) => {
-                new.tuple.user.entity().is_some_and(|it| self.has_nothing_to_lose(it))
+                self.after.world.stores[&new.store].can_deny(new.tuple)
+                    && new.tuple.user.entity().is_some_and(|it| self.has_nothing_to_lose(it))
             }
-            _ => receipt.unchanged.contains(&nth) && !self.is_repeat(change),
+            _ => {
+                receipt.unchanged.contains(&nth)
+                    && !self.is_repeat(change)
+                    && !self.has_known_names(change)
+            }
         };
         // A finding that names its check has been held to the truth already, as each miss will be.
         let lifted = receipt.now_allowed.iter().find(|it| it.change == nth);
