@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 21 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 24 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 337 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
@@ -268,6 +268,9 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A SCIM search whose `=` was encoded found everybody](scim_search_with_encoded_equals.md) | mended |
 | [A skip moved an offboarding ahead of a grant that it had removed](skip_moves_an_offboarding.md) | mended |
 | [SQLAlchemy listed every chart if a `many` value came from a joined table](sqlalchemy_unties_the_row.md) | mended |
+| [A former or mistaken name can still pass for somebody's](former_name_vouches_for_itself.md) | **open** |
+| [A change can be verified while a pinned model allows by another way](pinned_model_is_asked_too_little.md) | **open** |
+| [Some sound offboardings and blocks are unverified](sound_changes_are_unverified.md) | **open** |
 
 ## Crashes and hangs
 

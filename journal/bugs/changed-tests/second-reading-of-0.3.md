@@ -85,3 +85,28 @@ No test was loosened without need, but two promises were narrowed.
 | the fuzzer's bound stores | Stricter: 30 for 2. |
 | the simulation's command has 920 seeds, for 620 | As strict in what it compares. |
 | receipts' `holds`, the route for service accounts, and the benchmarks' flags | Deliberate. |
+
+## From `9d150b92` to `75269bdb`
+
+A second reader, a model that wrote none of it, compared the existing tests, the oracle and the mutants by reading, and ran none of them. The false verdicts that the table mentions were shown on the real programs.
+
+| commit | test or rule | verdict |
+| --- | --- | --- |
+| `18abd9f7` | The oracle's `has_cause` excuses `reached_nobody` for any unchanged removal that is no exact repeat. It used to demand that the subject was nobody. | **Loosened** by more than the product changed. It does not ask that any name is unknown, so it may hide a false alarm on a removal whose names are all known. A deactivated user's repeat is excused too. |
+| `18abd9f7` | The oracle excuses `reached_nobody` for a `revoke_all`, a suspension or a written tuple whose user `has_nothing_to_lose`. | **Loosened**, partly of need. It ignores what the user once had, takes a tuple that both grants and denies for nothing, and does not ask that the written tuple is a block. It may hide false alarms on former holders and on members of a group that can be blocked. |
+| `18abd9f7` | The ledger's `assert_people` accepts a `reached_nobody` that `may_be_unknown`. | **Loosened**: an exact list is now a bound. For a name with no present fact either verdict passes, so it sees neither a forgotten repeat nor a verified stranger. |
+| `18abd9f7` | The oracle has `takes_from_stranger`. | Stricter. It covers only lone removals from users whom no step has mentioned. So it misses blocks, a renamed group's old name and a name that only a mistake has used, which are all still verified. |
+| `aecb54b6` | The oracle has `left_by_pinning`, and excuses `unseen` in any store whose models differ. | Stricter for lone changes of `treats` and `blocked`, which leaves out a ward's removal that is still verified. **Loosened** for alarms: the model that is named need not leave any access. |
+| `18abd9f7` | The replay in `archives.rs` drops the lines with `nobody` before it applies them. | Slightly loosened. They are the harness's own writes, and `undoing.rs` applies such lines. |
+| `18abd9f7` | `held.rs` and `undoing.rs` expect exit code 3 from `apply later.jsonl --allow-unknown`. | Deliberate. `held.rs` bounds the warnings. `undoing.rs` does not, so another cause of that code would pass. |
+| `18abd9f7` | 2 tests of owners, 2 of receipts, `releases.rs` and the helper `hospital` | Deliberate. An unknown name now exits with 3. One owner's test revokes another tuple, to keep its success. |
+| `18abd9f7` | 5 tests in `alarms.rs`, and 1 in `verdicts.rs` | Deliberate. Strangers must now be unverified with no guess, and the other cases get known names. A newcomer's block is now an alarm. |
+| `88710f32` | `lifting_a_block_that_reaches_only_rows_is_never_verified` | Deliberate. Its 2 verified cases are now unverified, but it tells them apart by `now_allowed` and `unseen`. |
+| `88710f32`, `aecb54b6`, `18abd9f7` | 7 tests in `blind_spots.rs` are no longer expected to fail. | Stricter. |
+| `644a385b` | `a_change_of_case_lifts_no_block` expects a third excluded spelling. | Deliberate, and as exact. |
+| `644a385b`, `73037e91` | The sweep's test counts records, and the copy's test has 2 more people. | Stricter. |
+| `75269bdb` | The backups that aim at a stage overlap. | As strict. Only the aim changed. |
+| `75269bdb` | 3 mutants follow their lines. | As strict. Each makes the same fault. |
+
+Two things changed after that reading. The oracle no longer excuses an alarm on a removal whose names all stand, or on a written tuple that cannot deny. The other loosenings remain.
+The backups that aim at a stage now go to the leader, ahead of the request. Another reader found that their own entries could pass for the stage's, so the test also demands that the backup is within 25 entries of the commit.

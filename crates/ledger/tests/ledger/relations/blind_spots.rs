@@ -245,3 +245,46 @@ fn known_issue_offboarding_a_user_with_many_tuples_is_unverified() {
     assert_eq!(node.check("user:ana reader chart:7"), Ok(false));
     assert!(passes, "a sound offboarding is not verified");
 }
+
+#[test]
+#[should_panic(expected = "a mistake has made its name somebody's")]
+fn known_issue_a_misspelt_block_is_verified_once_it_has_been_deleted() {
+    let mut node = clinic(&[], &["user:tom@clinic.example treats chart:1"]);
+    let block = change("write_tuple", "user:tom blocked chart:1");
+    assert!(!is_verified(&mut node, block.clone()));
+    node.send(json!([change("delete_tuple", "user:tom blocked chart:1")])).unwrap();
+    assert!(!is_verified(&mut node, block), "a mistake has made its name somebody's");
+}
+
+#[test]
+#[should_panic(expected = "verified, although a pinned model lets her in")]
+fn known_issue_a_block_is_verified_if_the_older_model_has_another_permission() {
+    let mut node = Node::new();
+    let older = Model::parse(&["chart#treats: [user]", "chart#viewer: treats"]).json();
+    let older = node.model(&older).unwrap();
+    node.model(&model(&[])).unwrap();
+    node.write(["user:ana treats chart:1"]).unwrap();
+    let passes = is_verified(&mut node, change("write_tuple", "user:ana blocked chart:1"));
+    let views = node.check_pinned(Some(&older), "user:ana viewer chart:1").unwrap();
+    assert!(!(passes && views), "verified, although a pinned model lets her in");
+}
+
+#[test]
+#[should_panic(expected = "a sound block is not verified")]
+fn known_issue_a_block_that_holds_on_every_row_is_unverified() {
+    let lines = ["ward#staff: nurse but barred", "chart#reader: staff/ward"];
+    let mut node = clinic(&lines, &["user:ana nurse ward:2"]);
+    supply(&mut node, "chart#ward");
+    let passes = is_verified(&mut node, change("write_tuple", "user:ana barred ward:2"));
+    assert!(!reads_row(&node, json!({"ward": ["ward:2"]})));
+    assert!(passes, "a sound block is not verified");
+}
+
+#[test]
+#[should_panic(expected = "a repeat is not verified")]
+fn known_issue_a_repeated_offboarding_is_unverified() {
+    let mut node = clinic(&[], &["user:ana treats chart:1"]);
+    let offboard = json!({"op": "revoke_all", "subject": "ana"});
+    assert!(is_verified(&mut node, offboard.clone()));
+    assert!(is_verified(&mut node, offboard), "a repeat is not verified");
+}
