@@ -50,3 +50,8 @@ All have 3 nodes and steady clocks. Seeds from 6 on also compare links and plans
 | 6 | pass: 632 steps |
 | 7 | pass: 1,248 steps |
 | 9 | 577 steps. 2 holds whose user was a group ended as `unanswerable` on a scoped server without grants. That fits the exception in docs/teams.md. Not traced |
+
+## The cases of known bugs, on 75269bdb
+
+The developers ran 57 scripts from the independent testing of 0.2, on shared cores, and all passed. Two first set no scene: one had a static binary, which it cannot pause, and one the wrong `nginx`.
+Five that need idle cores did not run. At 3a806dc3, three of those failed, as [the distant site](../bugs/distant_site_refuses_without_relays.md) and [the restarted agent](../bugs/restarted_agent_shuns_the_nodes.md) record. The checker has not run since 3a806dc3.
