@@ -9,4 +9,4 @@ An independent tester of the operator's tools found a longer case at `aab1c9f3`.
 
 **Fix.** None was tried. Stopping the relays sends their servers to the nodes.
 
-**Test.** `known_issue_a_new_cache_waits_for_relays_that_are_cut_off`, in the protocol's `failures/sites.rs`, and the cluster test `known_issue_a_server_waits_a_minute_for_relays_that_have_no_state`.
+**Test.** `known_issue_a_new_cache_waits_for_relays_that_are_cut_off`, in the protocol's `failures/sites.rs`. The second case has none. A cluster test of it, which `75269bdb` has, did not always show the bug: in one run the server loaded at once. We have not found why.
