@@ -31,6 +31,8 @@ pub struct Watchlist {
     /// By place, last key, first key and number.
     reads: BTreeSet<(Place, u64, u64, u64)>,
     expiries: BTreeSet<(Expiry, u64)>,
+    /// Those that rest on a staged edge. The delta that staged it has had them asked again.
+    staged: BTreeSet<u64>,
 }
 
 impl Watchlist {
@@ -150,7 +152,7 @@ impl Watchlist {
             // By then each edge has one deadline again.
             (Relation::Committed, Assignment::Set(Lifetime::ABSENT)) => {}
             // It changes edges that were staged at any time before, and names none of them.
-            (Relation::Committed, _) => touched.extend(self.watched.keys()),
+            (Relation::Committed, _) => touched.extend(&self.staged),
             (_, Assignment::EndSet | Assignment::EmptySet) => {
                 touched.extend(self.readers(Place::set(relation, owner), 0).map(|it| it.2));
             }
@@ -180,6 +182,7 @@ impl Watchlist {
         if support.earliest != Expiry::NEVER {
             self.expiries.insert((support.earliest, number));
         }
+        self.staged.extend(support.has_met_stage.then_some(number));
     }
 
     fn unfile(&mut self, number: u64, support: &Support) {
@@ -187,5 +190,6 @@ impl Watchlist {
             self.reads.remove(&(read.place, read.last, read.first, number));
         }
         self.expiries.remove(&(support.earliest, number));
+        self.staged.remove(&number);
     }
 }

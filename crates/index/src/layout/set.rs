@@ -107,7 +107,12 @@ impl<'a> Keys<'a> {
     fn pass_ended(&mut self, nth: usize) -> Result<Option<Key>, Damaged> {
         let entry = self.leaf.node.entry(nth).until(self.leaf.limit);
         let now = self.state.now()?;
-        if let Some(expiry) = now.live(entry.lifetime) {
+        let live = now.live(entry.lifetime);
+        // Beyond a key that has ended, whole subtrees are passed over unread.
+        if entry.lifetime.is_staged() || live.is_none() {
+            self.state.note_stage();
+        }
+        if let Some(expiry) = live {
             self.state.note_expiry(expiry);
             return Ok(Some(entry.key));
         }

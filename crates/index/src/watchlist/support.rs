@@ -49,6 +49,8 @@ pub(super) struct Support {
     /// Sorted, and apart from each other.
     pub(super) reads: Box<[Stretch]>,
     pub(super) earliest: Expiry,
+    /// Whether a stage's commit may change the answer too.
+    pub(super) has_met_stage: bool,
 }
 
 impl Support {
@@ -81,7 +83,11 @@ impl Support {
             }
             adjoins
         });
-        Ok(is_allowed.then(|| Self { reads: reads.into(), earliest: tracker.earliest() }))
+        Ok(is_allowed.then(|| Self {
+            reads: reads.into(),
+            earliest: tracker.earliest(),
+            has_met_stage: tracker.has_met_stage(),
+        }))
     }
 }
 

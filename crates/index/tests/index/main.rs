@@ -11,6 +11,7 @@ mod model;
 mod reference;
 mod scopes;
 mod walks;
+mod watchlist;
 
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;

@@ -1,8 +1,9 @@
 //! Checks through very deep and very wide hierarchies.
 
 use inforce_index::relate::Unanswerable;
-use inforce_index::{Asks, Delta, Edge, Expiry, Id, Question, Relation, Space, Watchlist};
+use inforce_index::{Delta, Edge, Expiry, Id, Relation, Space, Watchlist};
 
+use crate::watchlist::Held;
 use crate::{ANA_READS_CHART, ana_reads_chart, apply, check, open_writer};
 
 /// A cycle of `length` ids from id zero, and a grant on the last of them.
@@ -39,13 +40,6 @@ fn a_cycle_of_any_length_is_walked_to_its_end() {
 
 #[test]
 fn a_check_that_walks_too_far_is_not_held() {
-    struct Held;
-    impl Asks for Held {
-        fn question(&self) -> Question<'_> {
-            let [subject, action, resource] = ANA_READS_CHART;
-            Question::new(subject, action, resource)
-        }
-    }
     for relation in [Relation::Groups, Relation::Roles, Relation::Parents] {
         for (length, outcome) in
             [(10_001, Ok(true)), (10_002, Err(Unanswerable::TooComplex.into()))]
