@@ -2,11 +2,19 @@
 
 State: open.
 
-**How it showed.** An independent tester of the core found two cases at `aab1c9f3`. An application that opened many streams of holds ended another application's sessions. And very many holds stalled their server. Neither was run again on later code.
+**How it showed.** An independent tester of the core found two cases at `aab1c9f3`. An application that opened many streams of holds ended another application's sessions.
+And beside 30,000 unrelated holds, 2 of 8 offboardings of 20,000 people returned while a leaver's session was open. Their receipts counted that healthy server as unheard.
 
-**Cause.** At the agent's socket each connection counts as a caller of its own. When the places are full, the quietest stream makes way, whoever has the most.
-The stall was not traced. From reading, a cache checks again every hold that a change may touch before it reports that change.
+**Cause.** At the agent's socket each connection counted as a caller of its own. When the places were full, the quietest stream made way, whoever had the most.
+A stage's commit names no edge, so the cache checked every hold again before it reported. That outlasted its lease.
 
-**Fix.** None was tried. Connections could be counted by their peer's process.
+**Fix.** At the socket for holds, the connections of one process are one caller's. A check notes whether it has met a staged edge, and a commit has only such holds checked again.
 
-**Test.** `known_issue_one_applications_streams_evict_anothers`, in the crate `http`. The stall has none.
+**Tests.** The crate `http`'s `the_connections_of_one_process_to_a_socket_have_one_payer`, and the index's `a_commit_touches_only_the_holds_that_rest_on_what_was_staged`. The oracle fails if a commit misses a hold.
+
+**Cost.** One process's requests at that socket share one budget of memory.
+
+**What remains.**
+
+- At the agent's HTTP port, or from another namespace of processes, the kernel names no process. The crate `http` has `known_issue_one_applications_streams_evict_anothers`.
+- A change on which very many holds do rest, such as a store's new model, still has them all checked before the server reports it.

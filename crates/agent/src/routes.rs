@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::routing::any;
 use axum::{Extension, Router};
-use inforce_http::{Budget, Listener, Payer};
+use inforce_http::{Budget, Listener};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -35,7 +35,7 @@ pub(crate) async fn serve(listener: Listener, api: Arc<Api>) -> Infallible {
 pub(crate) async fn serve_holds(listener: Listener, api: Arc<Api>) -> Infallible {
     let routes = OpenApiRouter::with_openapi(Document::openapi()).merge(hold_routes());
     let router = inforce_http::finish(routes).layer(Extension(BesideRegion)).with_state(api);
-    listener.serve(router, Budget::new(POOL_BYTES, |_, peer| Payer::Connection(peer.id))).await
+    listener.serve(router, Budget::new(POOL_BYTES, |_, peer| peer.as_payer())).await
 }
 
 fn hold_routes() -> OpenApiRouter<Arc<Api>> {

@@ -43,6 +43,8 @@ pub enum Payer {
     Caller(Arc<str>),
     /// A caller who is known only by their connection, since others have the same token.
     Connection(ConnectionId),
+    /// Such a caller whose process is known, however many connections that has.
+    Process(i32),
     /// A caller who runs the service. Operators have a pool of their own, which no other can use up.
     Operator(Arc<str>),
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 use inforce_api::Problem;
 use tokio::sync::Notify;
 
-use crate::ConnectionId;
+use crate::{ConnectionId, Payer};
 
 /// One connection's client.
 pub struct Peer {
@@ -15,6 +15,8 @@ pub struct Peer {
     pub id: ConnectionId,
     /// Its addresses, unless it is to a Unix socket.
     pub tcp: Option<TcpEnds>,
+    /// The process that connected to a Unix socket, if the kernel names it.
+    pub process: Option<i32>,
     /// When it was accepted.
     pub accepted: Instant,
     /// Has the connection closed once its requests so far have been answered.
@@ -23,6 +25,13 @@ pub struct Peer {
     pub is_over_tls: bool,
     /// For a server that admits clients by who they are, and judges each connection once.
     pub verdict: OnceLock<Result<(), Problem>>,
+}
+
+impl Peer {
+    /// Who pays, if callers have no names.
+    pub fn as_payer(&self) -> Payer {
+        self.process.map_or(Payer::Connection(self.id), Payer::Process)
+    }
 }
 
 /// The two ends of a TCP connection.

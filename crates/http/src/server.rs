@@ -122,10 +122,18 @@ impl Server {
             }
             Either::Right(_) => None,
         };
+        let process = match &stream {
+            Either::Left(_) => None,
+            // Every process outside this one's namespace has the number 0.
+            Either::Right(unix) => {
+                unix.peer_cred().ok().and_then(|it| it.pid()).filter(|&it| it > 0)
+            }
+        };
         let is_over_tls = tls.is_some();
         let peer = Arc::new(Peer {
             id: connection.id,
             tcp,
+            process,
             is_over_tls,
             accepted: Instant::now(),
             close: Notify::new(),

@@ -43,7 +43,7 @@ impl Memory {
     pub(super) fn has_room(&self, payer: &Payer, bytes: usize, more: usize) -> bool {
         let taken = match payer {
             Payer::Stranger => return true,
-            Payer::Caller(_) | Payer::Connection(_) => self.by_callers,
+            Payer::Caller(_) | Payer::Connection(_) | Payer::Process(_) => self.by_callers,
             Payer::Operator(_) => self.by_operators,
         };
         let kept_back = if bytes + more > SMALL_BYTES { self.pool_bytes / 4 } else { 0 };
@@ -90,7 +90,7 @@ impl Memory {
     fn total(&mut self, payer: &Payer) -> &mut usize {
         match payer {
             Payer::Stranger => &mut self.by_strangers,
-            Payer::Caller(_) | Payer::Connection(_) => &mut self.by_callers,
+            Payer::Caller(_) | Payer::Connection(_) | Payer::Process(_) => &mut self.by_callers,
             Payer::Operator(_) => &mut self.by_operators,
         }
     }

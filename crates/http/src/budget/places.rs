@@ -130,7 +130,7 @@ mod tests {
         assert_eq!(places.victim(now + GRACE), Some(ids[1]));
     }
 
-    /// At an agent's socket each connection pays for itself, and a stream of holds is a request.
+    /// At an agent's port each connection pays for itself, and a stream of holds is a request.
     #[test]
     #[should_panic(expected = "a live stream makes way")]
     fn known_issue_one_applications_streams_evict_anothers() {
