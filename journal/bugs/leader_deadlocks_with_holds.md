@@ -8,6 +8,6 @@ State: mended.
 
 **Fix.** The intake copies the position first. A leader that is stuck in some other such way would still keep its place.
 
-**Test.** None in the tree: two attempts to force that order in one process passed with the bug too. The tester's load, which had stopped the leader within 6 s, ran for 120 s and 71,284 writes after the fix.
+**Test.** The node's `a_position_can_come_into_force_while_the_intake_waits_for_the_grantor`. Two earlier attempts had passed with the bug too. This one gives the intake a bulk entry on its way, without which it does not ask the grantor. The tester's load, which had stopped the leader within 6 s, ran for 120 s and 71,284 writes after the fix.
 
 **Cost.** None.

@@ -1,6 +1,9 @@
 //! The leader's one way into the log: drives the [scheduler](super::scheduler) with what all the nodes
 //! submit, and with the entries of this node's stager and timers.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -15,7 +18,7 @@ use inforce_protocol::Position;
 use inforce_protocol::node::Grantor;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
 
 use super::attempt::Attempt;
@@ -115,16 +118,8 @@ impl Intake {
         let (orders, own) = mpsc::unbounded_channel();
         let intake = Self { orders, holds: Arc::default() };
         let submitted = writer.log.open_intake();
-        let driver = Driver {
-            stager: Stager::start(writer.clone(), state, intake.clone())?,
-            holds: intake.holds.clone(),
-            writer,
-            scheduler: Scheduler::default(),
-            spreading: VecDeque::new(),
-            half_spread: 0,
-            tidied: Instant::now(),
-        };
-        on.spawn(driver.run(submitted, own));
+        let in_force = writer.leases.watch_in_force();
+        on.spawn(Driver::new(writer, state, &intake)?.run(submitted, own, in_force));
         Ok(intake)
     }
 
@@ -196,13 +191,25 @@ impl Batch {
 }
 
 impl Driver {
+    fn new(writer: Arc<Writer>, state: SharedState, intake: &Intake) -> io::Result<Self> {
+        Ok(Self {
+            stager: Stager::start(writer.clone(), state, intake.clone())?,
+            holds: intake.holds.clone(),
+            writer,
+            scheduler: Scheduler::default(),
+            spreading: VecDeque::new(),
+            half_spread: 0,
+            tidied: Instant::now(),
+        })
+    }
+
     async fn run(
         mut self,
         mut submitted: mpsc::UnboundedReceiver<Submitted>,
         mut own: mpsc::UnboundedReceiver<Order>,
+        mut in_force: watch::Receiver<Position>,
     ) {
         let log = self.writer.log.clone();
-        let mut in_force = self.writer.leases.watch_in_force();
         let mut appending = FuturesUnordered::new();
         let append =
             async |Append { commands, senders }| (senders, log.append_as_leader(commands).await);
