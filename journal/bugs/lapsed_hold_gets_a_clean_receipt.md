@@ -1,11 +1,13 @@
-# A receipt does not mention an open session whose hold had lapsed
+# A receipt did not mention an open session whose hold had lapsed
 
-State: open.
+State: mended.
 
-**How it shows.** An independent tester of the core kept the nodes from a majority for 1.6 s, which ends every hold. One application was stuck, and closed nothing. A later revocation of its user was `verified`, with no word of that session.
+**How it showed.** An independent tester of the core kept the nodes from a majority for 1.6 s, which ends every hold. One application was stuck, and closed nothing. A later revocation of its user was `verified`, with no word of that session.
 
-**Cause.** By reading, a server forgets an unconfirmed hold for which no write is to blame.
+**Cause.** When its time to close had run out, a server forgot a hold for which no write was to blame.
 
-**Fix.** None has been tried.
+**Fix.** It stays on the watchlist until it is confirmed, or a new hold needs its room. The write that takes its permission away counts it as unconfirmed at once, and waits for nothing.
 
-**Test.** None.
+**Test.** The cluster's `a_session_that_outlasts_its_lapsed_hold_counts_against_a_later_write`.
+
+**Cost.** If an application dies between a lapse and its confirmation, one later revocation is `unverified` for a session that has ended. The agent cannot tell that from a stuck one.

@@ -3,7 +3,8 @@
 //! The cache's own thread keeps them, so a hold is checked and filed between two deltas, and misses none.
 //! Other threads leave their requests at a [`Desk`]. A revoked hold stays on the books until its
 //! application confirms, and the replica counts it against the write that took it away. A hold whose
-//! stream has ended stays for as long as its application may take to notice that, and end the session.
+//! stream ends while it stands stays for as long as its application may take to notice that, and end
+//! the session.
 
 mod desk;
 mod sift;
@@ -58,6 +59,8 @@ pub(crate) struct Holds {
     holds: HashMap<u64, Hold>,
     by_stream: BTreeSet<(u64, u64)>,
     timers: BTreeSet<(Moment, u64)>,
+    /// Those that are overdue, and that no write has taken away yet, by when they were due.
+    unblamed: BTreeSet<(Moment, u64)>,
     waiting: VecDeque<Taking>,
     /// Away with the writer, while a long delta is applied.
     watchlist: Option<Box<Watchlist>>,
@@ -81,6 +84,7 @@ impl Holds {
             holds: HashMap::new(),
             by_stream: BTreeSet::new(),
             timers: BTreeSet::new(),
+            unblamed: BTreeSet::new(),
             waiting: VecDeque::new(),
             watchlist: Some(Box::default()),
             ended: Vec::new(),
@@ -161,6 +165,11 @@ impl Holds {
             if let Some(hold) = self.holds.get_mut(&id) {
                 assert!(hold.blame.replace(blame).is_none(), "L3: a hold is counted once");
                 replica.count_hold(now, blame, Closing::Begun);
+                // Its application has had its time already.
+                if hold.due.is_some_and(|due| self.unblamed.remove(&(due, id))) {
+                    replica.count_hold(now, blame, Closing::Overdue);
+                    self.timers.insert((*hold.due.insert(now + AWAITED_FOR), id));
+                }
             }
         }
     }
@@ -226,7 +235,7 @@ impl Holds {
             let id = rand::random();
             let outcome = if terms.is_abandoned() {
                 Err(HoldError::NotCurrent)
-            } else if self.holds.len() >= MAX_HOLDS || watchlist.weight() >= MAX_WEIGHT {
+            } else if !self.make_room(watchlist) {
                 Err(HoldError::TooMany)
             } else {
                 match watchlist.add(writer, id, asker) {
@@ -253,6 +262,16 @@ impl Holds {
             }
         }
         Ok(())
+    }
+
+    /// Whether another hold fits. Sessions that were never confirmed must not keep new ones out.
+    fn make_room(&mut self, watchlist: &mut Watchlist) -> bool {
+        while self.holds.len() >= MAX_HOLDS || watchlist.weight() >= MAX_WEIGHT {
+            let Some((_, oldest)) = self.unblamed.pop_first() else { return false };
+            self.holds.remove(&oldest);
+            watchlist.remove(oldest);
+        }
+        true
     }
 
     /// Tells the application, unless it has been told. The hold stays on the watchlist while it closes, so
@@ -296,6 +315,8 @@ impl Holds {
                     replica.count_hold(now, blame, Closing::Overdue);
                     self.timers.insert((*hold.due.insert(due + AWAITED_FOR), id));
                 }
+                // Its session may still be open when a write takes the permission away.
+                None if is_new && !hold.is_abandoned => _ = self.unblamed.insert((due, id)),
                 None => drop(self.forget(id)),
             }
         }
@@ -312,7 +333,10 @@ impl Holds {
     fn forget(&mut self, id: u64) -> Option<Hold> {
         let hold = self.holds.remove(&id)?;
         self.by_stream.remove(&(hold.terms.stream, id));
-        hold.due.inspect(|&due| _ = self.timers.remove(&(due, id)));
+        if let Some(due) = hold.due {
+            self.timers.remove(&(due, id));
+            self.unblamed.remove(&(due, id));
+        }
         self.ended.push(id);
         Some(hold)
     }

@@ -213,7 +213,10 @@ impl Writer {
             Some(in_force) => in_force,
             None => Box::pin(self.await_force(position, patient_until)).await?,
         };
-        self.leases.await_holds(position, holds_until).await;
+        let closed = self.leases.await_holds(position, holds_until).await;
+        if proposal.may_rebind && closed.is_some_and(|it| it.unheard > 0) {
+            self.leases.await_rescoped_holds(holds_until).await;
+        }
         if proposal.may_follow_up {
             self.leases.await_earlier_holds(position, holds_until).await;
         }

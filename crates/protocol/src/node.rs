@@ -8,7 +8,7 @@ mod holders;
 mod own_history;
 mod relays;
 
-pub use closings::{Closed, Closings};
+pub use closings::{CLOSING_FOR, Closed, Closings};
 pub use collector::{Collector, InForce};
 pub use grantor::{Grantor, SURVEY_EVERY};
 pub use own_history::OwnHistory;

@@ -119,9 +119,13 @@ async fn write(cluster: &Cluster, node: usize, id: &str, change: Value) -> Value
 }
 
 async fn await_standing(cluster: &Cluster, holds: usize) {
-    eventually("so many holds stand", async || {
+    await_metric(cluster, &format!("holds {holds}")).await;
+}
+
+async fn await_metric(cluster: &Cluster, line: &str) {
+    eventually(line, async || {
         let scrape = http(Method::GET, agent(cluster, 0, "/metrics")).send().await.unwrap();
-        scrape.text().await.unwrap().contains(&format!("\ninforce_agent_holds {holds}\n"))
+        scrape.text().await.unwrap().contains(&format!("\ninforce_agent_{line}\n"))
     })
     .await;
 }
@@ -414,8 +418,28 @@ async fn a_staged_rename_waits_for_the_session_that_its_deactivation_took_away()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the server has dropped the hold uncounted")]
-async fn known_issue_deleting_a_bound_store_takes_a_scoped_servers_hold_away() {
+async fn a_session_that_outlasts_its_lapsed_hold_counts_against_a_later_write() {
+    let cluster = cluster(1, 0).await;
+    run(&cluster, &["grant ana read ward/4", "grant bo read ward/4"]).await;
+    let mut stuck = hold(&cluster, 0, "ana read ward/4").await;
+    let is_its_link = |from: &str, to: &str| [from, to].contains(&"server-1");
+    cluster.network.set_where(is_its_link, Flow::Cut);
+    assert_eq!(stuck.revoked().await.1, HoldReason::NotCurrent);
+    await_metric(&cluster, "holds_unconfirmed_total 1").await;
+    cluster.network.set_where(is_its_link, Flow::Open);
+    let _covered = hold(&cluster, 0, "bo read ward/4").await;
+
+    let revoke = || write(&cluster, 0, "fired", change("revoke", "ana"));
+    let receipt = revoke().await;
+    assert_eq!(receipt["holds"]["unconfirmed"], 1, "{receipt}");
+    assert_eq!(receipt["verdict"], "unverified");
+    assert_eq!(stuck.end().await, 204);
+    eventually("a retry counts it as closed", async || revoke().await["holds"]["closed"] == 1)
+        .await;
+}
+
+/// A server whose scope is the bound store `cafe`, where ana is among the staff, and plain grants.
+async fn scoped_cafe() -> Cluster {
     let cluster = cluster(1, 0).await;
     let users = json!({"member": {"directly_related_user_types": [{"type": "user"}]}});
     let group = json!({"type": "group", "relations": {"member": {"this": {}}}, "metadata": {"relations": users}});
@@ -429,10 +453,29 @@ async fn known_issue_deleting_a_bound_store_takes_a_scoped_servers_hold_away() {
     for (id, change) in changes.into_iter().enumerate() {
         write(&cluster, 0, &id.to_string(), change).await;
     }
-    run(&cluster, &["cert scope server-1 --stores cafe"]).await;
-    let mut session = hold(&cluster, 0, "user:ana member group:staff cafe").await;
-    write(&cluster, 0, "closed", json!({"op": "delete_store", "store": "cafe"})).await;
-    let event = session.lines.news().await;
-    let is_counted = matches!(event, Some(HoldEvent::Revoked { reason, .. }) if reason != HoldReason::NotCurrent);
-    assert!(is_counted, "the server has dropped the hold uncounted");
+    run(&cluster, &["cert scope server-1 --stores cafe --grants", "grant bo read ward/4"]).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_write_that_ends_a_binding_gives_a_scoped_servers_session_its_time() {
+    for op in ["bind_groups", "delete_store"] {
+        let cluster = scoped_cafe().await;
+        let mut stuck = hold(&cluster, 0, "user:ana member group:staff cafe").await;
+        let began = Instant::now();
+        let receipt = write(&cluster, 0, "closed", json!({"op": op, "store": "cafe"})).await;
+        assert!(began.elapsed() >= Duration::from_secs(1), "the session had 1 s: {receipt}");
+        assert_ne!(receipt["holds"], counts(0, 0));
+        stuck.revoked().await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the reload has ended it")]
+async fn known_issue_an_unbinding_ends_a_scoped_servers_other_sessions() {
+    let cluster = scoped_cafe().await;
+    let mut other = hold(&cluster, 0, "bo read ward/4").await;
+    write(&cluster, 0, "closed", json!({"op": "bind_groups", "store": "cafe"})).await;
+    write(&cluster, 0, "fired", change("revoke", "bo")).await;
+    assert_eq!(other.revoked().await.1, HoldReason::Denied, "the reload has ended it");
 }

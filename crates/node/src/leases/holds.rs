@@ -4,10 +4,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
-use inforce_protocol::node::Closed;
+use inforce_protocol::node::{CLOSING_FOR, Closed};
 use inforce_protocol::{NodeHolds, Position};
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Leases;
 
@@ -69,6 +69,15 @@ impl Leases {
             for earlier in open {
                 Box::pin(self.await_closing(earlier, deadline)).await;
             }
+        }
+    }
+
+    /// A server whose scope has just changed has revoked all its holds and left, and so sends no
+    /// tally (O2). This gives their sessions all the time that any can have.
+    pub(crate) async fn await_rescoped_holds(&self, deadline: Instant) {
+        let has_scopes = !self.cluster.membership.borrow().scopes.is_empty();
+        if has_scopes {
+            Box::pin(sleep_until(deadline.min(Instant::now() + CLOSING_FOR))).await;
         }
     }
 

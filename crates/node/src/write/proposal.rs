@@ -57,6 +57,8 @@ pub(crate) struct Proposal {
     /// L6: whether an entry at an unknown, earlier position may have taken the access away for it.
     /// A provider's request has no key to tell a resend by, and may take several entries.
     pub(super) may_follow_up: bool,
+    /// L6: whether it may change a binding, so that scoped servers load afresh and never apply it.
+    pub(super) may_rebind: bool,
     /// Whether its sender may count on this node's having applied it, once it has returned.
     pub(super) awaits_this_node: bool,
     /// Whether its sender must hear that it has committed before it is in force.
@@ -77,6 +79,7 @@ impl Proposal {
             may_restrict: false,
             repeatable: false,
             may_follow_up: false,
+            may_rebind: false,
             awaits_this_node: is_large,
             is_watched: true,
         }
@@ -103,7 +106,9 @@ impl Proposal {
         let command = command::write_sent(actor, request, writer.stamp(), Some(first_sent));
         let proposal = Self::new(command, actor, urgency, request.weight());
         let stands_alone = matches!(&request.changes[..], [it] if Op::from(it).stands_alone());
-        Self { may_restrict, stands_alone, repeatable: true, ..proposal }
+        let may_rebind = changes()
+            .any(|it| matches!(it, Change::BindGroups { .. } | Change::DeleteStore { .. }));
+        Self { may_restrict, stands_alone, may_rebind, repeatable: true, ..proposal }
     }
 
     /// Encodes a request about the service itself. One with an idempotency key needs `first_sent`.

@@ -10,7 +10,7 @@ use crate::bulletin::Bulletin;
 use crate::{Blame, HoldCount, Moment, NodeHolds, NodeName, Origin, Position, Rosters, Token};
 
 /// No hold has more than 1 s to close. After this long, its server must have fallen silent.
-const CLOSING_FOR: Duration = Duration::from_millis(1_250);
+pub const CLOSING_FOR: Duration = Duration::from_millis(1_250);
 
 /// A node that has holds open, which another has all closed, gets this long to hear the same.
 const CATCHING_UP_FOR: Duration = Duration::from_millis(250);

@@ -65,7 +65,7 @@ fn session(checker: &Checker, session: &Session, report: &mut Report) {
 
 fn receipt(checker: &Checker, it: &HoldsReceipt, taken: &[(&Session, bool)], report: &mut Report) {
     let is_closed = |(session, _): &&(&Session, bool)| {
-        session.ending == Ending::Denied(it.position)
+        [Ending::Denied(it.position), Ending::NotCurrent].contains(&session.ending)
             && session.confirmed
             && session.open.to <= it.at
     };

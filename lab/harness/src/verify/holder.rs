@@ -22,6 +22,9 @@ const PAUSE: Duration = Duration::from_millis(20);
 /// A session that no write has taken away by then is abandoned, as by a worker that dies.
 const LONGEST_SESSION: Duration = Duration::from_secs(5);
 
+/// Longer than any freeze. A hold whose reply nobody read would be counted, and be in no record.
+const TAKEN_WITHIN: Duration = Duration::from_secs(20);
+
 /// Longer than a hold has to close.
 const STUCK_FOR: Duration = Duration::from_millis(400);
 
@@ -59,7 +62,7 @@ impl Holder {
             let mut lines = HoldLines::of(post).await.ok()?;
             Some((lines.next().await.ok()??, lines))
         };
-        let (first, mut lines) = timeout(GRACE_PERIOD, take).await.ok()??;
+        let (first, mut lines) = timeout(TAKEN_WITHIN, take).await.ok()??;
         let HoldEvent::Held { hold, position } = first else { return None };
         let began = self.clock.now();
         let mut current = position.0;
@@ -84,7 +87,7 @@ impl Holder {
         };
         let told = self.clock.now();
         let is_denied = matches!(ending, Ending::Denied(_));
-        let confirmed = is_denied && !random_ratio(1, 10);
+        let confirmed = ending == Ending::NotCurrent || is_denied && !random_ratio(1, 10);
         if is_denied {
             sleep(if confirmed { Duration::from_millis(random_range(0..40)) } else { STUCK_FOR })
                 .await;
@@ -92,7 +95,8 @@ impl Holder {
         let open = self.clock.until_now(began);
         if confirmed {
             let end = http.delete(format!("{}/v1/holds/{hold}", self.url));
-            end.timeout(GRACE_PERIOD).send().await.ok();
+            // An agent that is frozen is to find the request when it wakes.
+            timeout(GRACE_PERIOD, tokio::spawn(end.send())).await.ok();
         }
         Some(Session {
             server: self.server,
