@@ -7,7 +7,7 @@ use inforce_link::Generation;
 use inforce_protocol::{CertificateId, Position};
 use inforce_rights::{Act, Actor, Context, Credential, Done, Need, Refusal};
 
-use super::{Edition, State};
+use super::{At, Edition, State};
 
 /// Every cache is sent the whole list, at 16 bytes each, whenever the membership changes.
 const MAX_REVOKED: usize = 30_000;
@@ -34,6 +34,22 @@ impl State {
             self.administrators.admit(issuer, Need::Operate, context).is_ok()
         };
         self.enrolments.spend(server, token, key, now_ms, may_operate).map(|()| Done::Now)
+    }
+
+    /// Ends the unused tokens of whoever has lost the right to issue one. It comes before each entry,
+    /// since any entry may give that right back.
+    pub(super) fn end_enrolment_tokens(&mut self, at: At) {
+        if at.edition < Edition::Third {
+            return;
+        }
+        let locked_out = &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
+        self.enrolments.end_unless(at.unix_ms, |issuer| {
+            // A token outlasts the credential that it was issued with.
+            self.administrators.expiry_ms(issuer.credential).is_none_or(|expiry_ms| {
+                let context = Context { now_ms: expiry_ms.saturating_sub(1), locked_out };
+                self.administrators.admit(issuer, Need::Operate, context).is_ok()
+            })
+        });
     }
 
     /// Does its part of an act that its actor had the right to. Revoking a certificate twice changes

@@ -8,10 +8,10 @@ use inforce_api::{Administration, unix_ms};
 use inforce_enrol::Token;
 use inforce_link::Identity;
 use inforce_protocol::Position;
-use inforce_rights::{Act, Actor, Refusal};
+use inforce_rights::{Act, Actor, Credential, Refusal};
 use serde::{Deserialize, Serialize};
 
-use super::At;
+use super::{At, Edition};
 
 /// About 80 bytes each, in every snapshot.
 const MAX_SPENT: usize = 100_000;
@@ -34,6 +34,16 @@ pub struct Enrolments {
     spent: OrdMap<String, (String, u64)>,
     /// By the DNS name in their certificates.
     servers: OrdMap<String, Enrolled>,
+    /// Whoever may have issued an unused token.
+    #[serde(skip)]
+    issuers: Vec<Issuer>,
+}
+
+#[derive(Clone)]
+struct Issuer {
+    actor: Actor,
+    /// By then all their tokens have expired.
+    until_ms: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -54,9 +64,32 @@ struct Invitation {
     expires_ms: u64,
 }
 
+impl Invitation {
+    /// All of one person's sign-ins end together, and so count as one issuer.
+    fn issuer(&self) -> Actor {
+        let credential = match self.by.credential {
+            Credential::Provider { .. } => Credential::Provider { expires_unix_ms: u64::MAX },
+            other => other,
+        };
+        Actor { name: self.by.name.clone(), credential }
+    }
+
+    fn add_issuer_to(&self, issuers: &mut Vec<Issuer>) {
+        let actor = self.issuer();
+        match issuers.iter_mut().find(|it| it.actor == actor) {
+            Some(known) => known.until_ms = known.until_ms.max(self.expires_ms),
+            None => issuers.push(Issuer { actor, until_ms: self.expires_ms }),
+        }
+    }
+}
+
 impl Enrolments {
     /// Does its part of an act that its actor had the right to.
-    pub(crate) fn note(&mut self, act: &Act, At { position, unix_ms: issued_ms, .. }: At) {
+    pub(crate) fn note(&mut self, act: &Act, At { position, unix_ms: issued_ms, edition, .. }: At) {
+        // Any token may have been used or ended in what a restore lacks.
+        if matches!(act.action, Administration::Restore {}) && edition >= Edition::Third {
+            self.end(|_| true);
+        }
         // Or a stolen issuer could sign these keys into the name's next generation.
         if let Administration::RevokeServer { server } = act.action {
             self.servers.remove(&Identity::Cache(server).to_string());
@@ -77,10 +110,35 @@ impl Enrolments {
             all.sort_by_key(|(_, it)| it.active_ms);
             self.servers = all.into_iter().skip(MAX_SERVERS / 10).collect();
         }
+        invitation.add_issuer_to(&mut self.issuers);
         let server = self.servers.entry(server).or_default();
         server.active_ms = invitation.issued_ms;
         server.unused.retain(|it| it.expires_ms > invitation.issued_ms);
         push_bounded(&mut server.unused, invitation);
+    }
+
+    /// Ends for good the tokens that would still work at `now_ms`, unless their issuer `may_operate`.
+    pub(crate) fn end_unless(&mut self, now_ms: u64, may_operate: impl Fn(&Actor) -> bool) {
+        let live = self.issuers.iter().filter(|it| now_ms < it.until_ms).map(|it| &it.actor);
+        let lost = Vec::from_iter(live.filter(|it| !may_operate(it)).cloned());
+        if !lost.is_empty() {
+            self.end(|it| now_ms < it.expires_ms && lost.contains(&it.issuer()));
+        }
+    }
+
+    fn end(&mut self, is_ended: impl Fn(&Invitation) -> bool) {
+        let servers = self.servers.clone();
+        for (name, _) in servers.iter().filter(|(_, it)| it.unused.iter().any(&is_ended)) {
+            self.servers[name].unused.retain(|it| !is_ended(it));
+        }
+        self.index_issuers();
+    }
+
+    /// Finds the issuers anew, since no snapshot lists them.
+    pub(crate) fn index_issuers(&mut self) {
+        self.issuers.clear();
+        let unused = self.servers.values().flat_map(|it| &it.unused);
+        unused.for_each(|it| it.add_issuer_to(&mut self.issuers));
     }
 
     /// When the unused token expires that was issued for `server` at that position, if there is one.

@@ -283,6 +283,7 @@ impl State {
                     self.latest = At { edition: Edition::CURRENT, ..at };
                     let earlier = self.before_entry();
                     self.ledger.judge_by(edition);
+                    self.end_enrolment_tokens(at);
                     reply = self.execute(at, command, None, consequences)?;
                     self.ledger.judge_by(Edition::CURRENT);
                     earlier.inspect(|it| self.after_entry(it));

@@ -177,6 +177,7 @@ impl State {
             ..Self::with(ledger)
         };
         state.latest = third.latest.unwrap_or(state.latest);
+        state.enrolments.index_issuers();
         state.stage_amendments(&third.staged_amendments);
         state.adopt(additions.sealed_keys, attachments)?;
         state.set_membership(snapshot.nodes, snapshot.roster);

@@ -1,24 +1,56 @@
-//! An enrolment token ends when its issuer loses the right to issue one.
+//! An enrolment token ends for good when its issuer loses the right to issue one, and at a restore.
 
 use super::*;
 
-#[test]
-#[should_panic(expected = "an ended token enrols a server")]
-fn known_issue_an_ended_enrolment_token_works_again_once_its_issuer_is_resumed() {
-    let mut node = Node::new();
-    let root = Actor::root();
-    let eve = node.appoint("eve", json!({"operate": true}));
+/// Has `issuer` issue a token, and returns what tries to enrol with it.
+fn invite(node: &mut Node, issuer: &Actor) -> impl Fn(&mut Node) -> bool + use<> {
     let server = "web".parse().unwrap();
     let expires_at = inforce_api::time(node.now_ms + 60_000);
     let invitation = Administration::IssueEnrolmentTokens { servers: vec![server], expires_at };
-    assert_eq!(node.act(&eve, "", invitation), APPLIED);
+    assert_eq!(node.act(issuer, "", invitation), APPLIED);
     let issued_at = node.state.ledger.position();
     let web = Actor { name: name(&Identity::Cache(server).to_string()), ..Actor::root() };
-    let text = || "a".to_owned();
-    let enrol = Administration::Enrol { token: text(), key: text(), issuer: text(), issued_at };
+    let text = move || issued_at.to_string();
+    move |node| {
+        let enrol = Administration::Enrol { token: text(), key: text(), issuer: text(), issued_at };
+        node.act(&web, "", enrol) == APPLIED
+    }
+}
 
-    assert_eq!(node.write(&root, "out", json!([{"op": "suspend", "subject": "eve"}])), APPLIED);
-    node.act(&web, "", enrol.clone()).unwrap_err();
-    assert_eq!(node.write(&root, "in", json!([{"op": "resume", "subject": "eve"}])), APPLIED);
-    assert_ne!(node.act(&web, "", enrol), APPLIED, "an ended token enrols a server");
+#[test]
+fn an_enrolment_token_stays_ended_when_its_issuer_gets_the_right_back() {
+    for way in ["suspension", "group", "dismissal", "rights"] {
+        let mut node = Node::new();
+        let root = Actor::root();
+        let [eve, flo] = ["eve", "flo"].map(|it| node.appoint(it, json!({"operate": true})));
+        let join = json!([{"op": "join", "subject": "eve", "group": "firm"}]);
+        assert_eq!(node.write(&root, "join", join), APPLIED);
+        let [ended, spared] = [&eve, &flo].map(|it| invite(&mut node, it));
+        node.restart();
+        match way {
+            "dismissal" => assert_eq!(node.act(&root, "", dismissal("eve")), APPLIED),
+            "rights" => _ = node.appoint("eve", json!({"read": true})),
+            _ => {
+                let subject = if way == "group" { "firm" } else { "eve" };
+                for op in ["suspend", "resume"] {
+                    let changes = json!([{"op": op, "subject": subject}]);
+                    assert_eq!(node.write(&root, op, changes), APPLIED);
+                }
+            }
+        }
+        node.appoint("eve", json!({"operate": true}));
+        assert!(!ended(&mut node), "an ended token enrols a server: {way}");
+        assert!(spared(&mut node) && invite(&mut node, &eve)(&mut node), "{way}");
+    }
+}
+
+#[test]
+fn no_enrolment_token_outlasts_a_restore() {
+    let mut node = Node::new();
+    let root = Actor::root();
+    let earlier = invite(&mut node, &root);
+    assert_eq!(node.act(&root, "", Administration::Restore {}), APPLIED);
+    let later = invite(&mut node, &root);
+    assert_eq!(node.act(&root, "", Administration::Release {}), APPLIED);
+    assert!(!earlier(&mut node) && later(&mut node));
 }
