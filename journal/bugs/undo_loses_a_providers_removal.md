@@ -12,6 +12,4 @@ State: mended.
 
 **Cost.** The file does not say whose each `join` was. So an administrator's own member becomes the provider's too, and its next full list takes her out.
 
-**What remains.** The directory knows nothing of a user or a group that was created or renamed in the part that was left out. The provider gets a 404 for those until it has sent them again, and a replacement of members still spares their repeated joins. No test shows that.
-
-**Review.** A tester of this fix found a case that stays open. If the undone stretch has a rename, a deactivation during the hold reaches only the old name. The repeated changes then let her in under the new one, and the release passes.
+**Review.** A tester of this fix found that [a renamed leaver got back in](undo_renames_a_leaver_back_in.md).

@@ -6,7 +6,7 @@ State: mended.
 
 **Cause.** The file had one change to a line, and `apply` sent them all as one request. Some changes mean something else beside others: a `leave` after a `revoke_all` leaves a tombstone.
 
-**Fix.** The file has the line `{"request":"end"}` after each request, and `apply` sends those in turn. It reads the whole file first, and if a request fails, says which lines are in force. Sending each line by itself would have been wrong too, since it would lose that tombstone where one request had made it.
+**Fix.** The file has [a line](undo_offboards_again.md) after each request, and `apply` sends those in turn. It reads the whole file first, and if a request fails, says which lines are in force. Sending each line by itself would have been wrong too, since it would lose that tombstone where one request had made it.
 
 **Test.** The cluster tests `undoing::`.
 

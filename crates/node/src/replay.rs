@@ -11,6 +11,7 @@ use inforce_audit::{InForceStamp, SharedTrail, TrailWriter};
 use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
 use inforce_protocol::{FoundingRecord, LogPrefix, NodeAddress, Origin, Position};
 use inforce_rights::{Act, Actor};
+use inforce_scim::Directory;
 use inforce_state::command::Command;
 use inforce_state::{Consequences, FoundingKind, Source, State};
 
@@ -27,6 +28,12 @@ pub struct Replay {
     segments: PathBuf,
     /// The last entry's. A restored cluster must begin in a higher one (D2).
     term: u64,
+}
+
+/// What a held cluster must know of the entries that its restore has left out.
+pub struct Omission {
+    end: Position,
+    directory: Directory,
 }
 
 impl Replay {
@@ -89,19 +96,20 @@ impl Replay {
         Ok(())
     }
 
-    /// Shows each request that applied after `position`, as `inforce watch` did.
-    pub fn requests_after(
-        &self,
+    /// Shows each request that applied after `position`, as `inforce watch` did, for a restore
+    /// that leaves them out.
+    pub fn omit_after(
+        self,
         mut position: Position,
         mut show: impl FnMut(AuditEntry) -> io::Result<()>,
-    ) -> io::Result<()> {
+    ) -> io::Result<Omission> {
         self.flush()?;
         while position < self.history().position() {
             let (entries, next) = self.trail.latest().follow(position).map_err(io::Error::other)?;
             entries.into_iter().try_for_each(&mut show)?;
             position = next;
         }
-        Ok(())
+        Ok(Omission { end: self.history().position(), directory: self.state.directory })
     }
 
     /// Appends the entry that records the restore and begins the hold (H2), and makes the backup
@@ -114,8 +122,12 @@ impl Replay {
         kind: FoundingKind,
         replaces: Vec<Origin>,
         complete_until: u64,
+        omission: Option<Omission>,
     ) -> io::Result<(Backup, Plan)> {
         let position = self.unsettled_source().map_or(self.history().position(), |it| it.position);
+        if let Some(omission) = omission.filter(|it| it.end > self.history().position()) {
+            self.state.directory.leave_out(&omission.directory, &self.state.ledger);
+        }
         let source = Source { position, unix_ms: complete_until, nodes: self.old_nodes() };
         self.state.source = Some(source.into());
         self.state.found(kind, replaces);

@@ -5,6 +5,7 @@ mod amendments;
 mod aspects;
 mod cost;
 mod follow;
+mod left_out;
 mod people;
 mod provision;
 mod repeated;
@@ -22,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::administrators::Stated;
 pub use self::amendments::Amendment;
 pub(crate) use self::aspects::Aspect;
+pub use self::left_out::LeftOut;
 pub use self::provision::{MAX_UNLISTED, Provisioned};
 use crate::removals::LastRemovals;
 use crate::schema::{EMAILS, EXTERNAL_ID, items};
@@ -64,6 +66,9 @@ pub struct Directory {
     #[serde(skip)]
     hasher: RandomState,
     pub(crate) plain_groups: PlainGroups,
+    /// What a restore has left out. A snapshot holds it apart, since earlier releases had none.
+    #[serde(skip)]
+    pub left_out: LeftOut,
     /// The sum of [`Record::bytes`].
     #[serde(skip)]
     record_bytes: usize,

@@ -252,6 +252,9 @@ impl State {
                     self.change_capacity(&act.action);
                     scopes.into_iter().flatten().for_each(|it| self.set_scopes(it.into()));
                     self.note_appointment(&act.action);
+                    if self.mode.held && matches!(act.action, Administration::Release {}) {
+                        self.settle_left_out(position, &mut consequences.delta)?;
+                    }
                 }
                 done.inspect(|_| self.change_mode(&act.action))
             }

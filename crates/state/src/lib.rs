@@ -25,6 +25,7 @@ pub mod snapshot;
 pub mod stage;
 #[cfg(test)]
 mod trust_tests;
+mod undo;
 
 use std::collections::BTreeSet;
 use std::io;

@@ -12,7 +12,7 @@ use inforce_protocol::{
     Scopes, Version,
 };
 use inforce_rights::Administrators;
-use inforce_scim::{Amendment, Directory};
+use inforce_scim::{Amendment, Directory, LeftOut};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,7 @@ pub struct ThirdAdditions {
     latest: Option<At>,
     scopes: Arc<Scopes>,
     source: Option<Arc<Source>>,
+    left_out: LeftOut,
 }
 
 impl State {
@@ -109,6 +110,7 @@ impl State {
             latest: Some(self.latest),
             scopes: Arc::clone(&self.head.membership.scopes),
             source: self.source.clone(),
+            left_out: self.directory.left_out.clone(),
         };
         let staged_amendments = self.staged_amendments();
         Box::new(move |out| {
@@ -177,6 +179,7 @@ impl State {
             ..Self::with(ledger)
         };
         state.latest = third.latest.unwrap_or(state.latest);
+        state.directory.left_out = third.left_out;
         state.enrolments.index_issuers();
         state.stage_amendments(&third.staged_amendments);
         state.adopt(additions.sealed_keys, attachments)?;

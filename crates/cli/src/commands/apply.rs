@@ -19,13 +19,16 @@ use crate::json_file;
 use crate::output::Output;
 
 /// The line that parts one request's changes from the next one's.
-pub(super) const END_OF_REQUEST: &str = r#"{"request":"end"}"#;
+const END_OF_REQUEST: &str = r#"{"request":"end"}"#;
+
+/// The same after a request that a restore has left out.
+pub(super) const END_OF_REPEAT: &str = r#"{"request":"end","left_out":true}"#;
 
 /// Make all the changes in a file at once, or none of them
 ///
 /// The file is JSON: a request as POST /v1/changes takes it (its id may be left out), a list of
-/// changes, or one change to a line. There, a line {"request":"end"}, as `restore --left-out` writes
-/// it, ends a request. Such requests apply in turn, until one fails.
+/// changes, or one change to a line. There, a line {"request":"end"} ends a request, as does the
+/// one that `restore --left-out` writes. Such requests apply in turn, until one fails.
 #[derive(clap::Args)]
 #[command(after_help = r#"Example:
   inforce apply - --cluster demo <<END
@@ -77,14 +80,14 @@ pub(crate) async fn run(Args { file, write }: Args, output: Output) -> Result<Ex
     let parts = parts(&text).with_context(name).context(BadInput)?;
     match <[Part; 1]>::try_from(parts) {
         Ok([Part { id, request, .. }]) => write.or_id(id).send(request, output).await,
-        Err(parts) => send_in_turn(parts, &text, &write, output).await,
+        Err(parts) => send_in_turn(parts, &text, write, output).await,
     }
 }
 
 async fn send_in_turn(
     parts: Vec<Part>,
     text: &str,
-    write: &Guarded,
+    mut write: Guarded,
     output: Output,
 ) -> Result<ExitCode> {
     if write.is_for_one_request() {
@@ -92,7 +95,8 @@ async fn send_in_turn(
         return Err(why.context(BadInput));
     }
     let mut exit = ExitCode::SUCCESS;
-    for Part { offset, request, .. } in parts {
+    for Part { offset, id, request } in parts {
+        write.set_id(id);
         let code = write.send(request, output).await.with_context(|| {
             let line = line_of(&text[offset..], text);
             Unfinished(format!(
@@ -134,8 +138,14 @@ fn parse(text: &str) -> Result<Vec<Draft<'_>>> {
     if serde_json::from_str(first.get()).is_ok_and(|it: Glance| it.changes.is_some()) {
         return Ok(vec![serde_json::from_str(text)?]);
     }
-    let requests = changes.split(|it| it.get() == END_OF_REQUEST).filter(|it| !it.is_empty());
-    Ok(requests.map(|it| Draft { changes: it.to_vec(), ..Draft::default() }).collect())
+    let is_end = |it: &&RawValue| [END_OF_REQUEST, END_OF_REPEAT].contains(&it.get());
+    let drafts = changes.split_inclusive(is_end).map(|lines| {
+        let mut changes = lines.to_vec();
+        let end = changes.pop_if(|it| is_end(it));
+        let id = end.filter(|it| it.get() == END_OF_REPEAT).map(|_| inforce_node::id_of_repeat());
+        Draft { id, changes, ..Draft::default() }
+    });
+    Ok(drafts.filter(|it| !it.changes.is_empty()).collect())
 }
 
 /// The values of JSON that follow one another in `text`.

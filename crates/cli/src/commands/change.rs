@@ -244,6 +244,11 @@ impl Guarded {
         self
     }
 
+    /// Takes `id` for the key of the next request, or else a random one.
+    pub(super) fn set_id(&mut self, id: Option<RequestId>) {
+        self.write.write.id = id;
+    }
+
     /// Sends `request` with every safeguard that no flag waives. One unknown name does not hold up
     /// other lock-outs, though: the verdict reports it.
     pub(super) async fn send(&self, mut request: WriteRequest, output: Output) -> Result<ExitCode> {

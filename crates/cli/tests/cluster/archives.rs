@@ -61,7 +61,7 @@ impl Cluster {
         files(&self.dir().join("archive"), "log")
     }
 
-    fn backups(&self) -> Vec<PathBuf> {
+    pub(crate) fn backups(&self) -> Vec<PathBuf> {
         files(self.dir(), "backup")
     }
 

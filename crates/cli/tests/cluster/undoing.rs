@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use inforce_api::{AuditQuery, Timestamp};
+use reqwest::Method;
 use serde_json::json;
 
-use crate::harness::{Cluster, reader};
+use crate::harness::Answer::{Allow, Deny};
+use crate::harness::{Cluster, reader, reply};
 
 #[tokio::test]
 async fn requests_that_were_left_out_are_neither_merged_nor_split() {
@@ -49,4 +51,62 @@ async fn a_file_of_requests_is_read_whole_and_stops_at_the_first_that_fails() {
     assert!(cluster.export().await.is_empty());
     cluster.inforce("apply -").feed(&file).await.ended(1, "all before line 4 is in force");
     assert_eq!(cluster.export().await, ["ana,read,ward/4"]);
+}
+
+#[tokio::test]
+async fn lockouts_of_a_hold_outlast_repeated_renames_and_another_restore() {
+    let cluster = Cluster::start(1).await;
+    let send = async |method, id: &str, name: &str, active: bool| {
+        let request = cluster.http(0, method, &format!("/scim/v2/Users{id}"));
+        let (status, body) =
+            reply(request.json(&json!({"userName": name, "active": active}))).await;
+        assert!(status == 200 || status == 201, "{body}");
+        format!("/{}", body["id"].as_str().unwrap())
+    };
+    let names = ["ana", "bo", "cy"];
+    let mut ids = Vec::new();
+    for name in names {
+        ids.push(send(Method::POST, "", name, true).await);
+    }
+    cluster.write(["ana", "bo", "cy", "di", "flo"].map(|it| reader(it).grant())).await;
+    let archiver = cluster.archiver().await;
+    let chosen = Timestamp::now();
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    for (id, name) in ids.iter().zip(names) {
+        send(Method::PUT, id, &format!("{name}.berg"), true).await;
+    }
+    // The file ends its own lock-outs of these names.
+    cluster.run_all(&["suspend cy.berg", "resume cy.berg"]).await;
+    send(Method::POST, "", "cy", true).await;
+    cluster.write(["cy", "di"].map(|it| reader(it).grant())).await;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+
+    let flags = format!("--replay --until {chosen} --left-out later.jsonl");
+    cluster.restore_from(0, &flags).await.succeeded();
+    cluster.wait_for_node(0).await.unwrap();
+    cluster.run_all(&["suspend bo"]).await;
+    send(Method::PUT, &ids[0], "ana", false).await;
+    let offboard = inforce_api::Change::RevokeAll { subject: reader("di").subject };
+    cluster.write([offboard, reader("flo").revoke()]).await;
+    let applied = cluster.inforce("apply later.jsonl --allow-unknown --lift-lockout").run().await;
+    applied.ended(3, "reached nobody");
+
+    cluster.run_all(&["backup held.backup"]).await;
+    let held = cluster.backups().iter().position(|it| it.ends_with("held.backup")).unwrap();
+    cluster.restore_from(held, "").await.succeeded();
+    cluster.wait_for_node(0).await.unwrap();
+    let refused = cluster.inforce("release").run().await;
+    refused.ended(1, "undone 2 of the lock-outs");
+    let lockouts = Vec::from_iter(refused.stderr.lines().filter(|it| it.starts_with('{')));
+    cluster.inforce("apply -").feed(&lockouts.join("\n")).await.succeeded();
+    cluster.run_all(&["release"]).await;
+    let mut worker = cluster.worker(0);
+    for (name, answer) in
+        [("ana.berg", Deny), ("bo.berg", Deny), ("cy.berg", Allow), ("cy", Allow), ("di", Deny)]
+    {
+        assert_eq!(worker.check_waiting(&reader(name)).await, answer, "{name}");
+    }
+    send(Method::PUT, &ids[2], "cy.berg", false).await;
+    assert_eq!(worker.check_waiting(&reader("cy.berg")).await, Deny);
 }

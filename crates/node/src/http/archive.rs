@@ -1,7 +1,5 @@
 //! Routes around a restore: the log for an archiver, the seal before, and the release after.
 
-mod lifted;
-
 use std::time::Duration;
 
 use axum::Json;
@@ -17,10 +15,10 @@ use inforce_protocol::Origin;
 use inforce_rights::{Act, Credential, Need, Refusal};
 use tokio::time::timeout;
 
-use self::lifted::{admit_release, lifted_lockouts};
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::{Api, Shared};
+use crate::lifted::{Review, admit_release};
 use crate::shared_state::with_state;
 
 /// An idle log gets a barrier this often. So the age of an archive's last entry is its lag, and a
@@ -124,7 +122,8 @@ pub(super) async fn release(
     // Only root can undo a lock-out between this look and the release.
     let position = api.read(&caller).await?.position();
     if api.node.reader.rights.get().mode.held {
-        admit_release(&api.consult(position, lifted_lockouts).await?)?;
+        let review = with_state(api.node.reader.state.clone(), Review::of).await;
+        admit_release(&api.consult(position, |trail| review.lifted_lockouts(trail)).await?)?;
     }
     api.act(Act::new(caller.0, Administration::Release {}, None)).await.map(Json)
 }

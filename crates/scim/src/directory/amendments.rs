@@ -12,6 +12,7 @@ use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use super::administrators::Stated;
+use super::left_out::Later;
 use super::{Aspect, Directory, Record};
 use crate::{Id, Kind};
 
@@ -39,6 +40,7 @@ enum Assignment {
         has_had_leaver: bool,
         sole_sender: Option<Name>,
     },
+    LeftOut(Id, Option<Later>),
 }
 
 impl Amendment {
@@ -56,6 +58,7 @@ impl Amendment {
         match self.0 {
             Assignment::Record(id, _)
             | Assignment::Active(id, _)
+            | Assignment::LeftOut(id, _)
             | Assignment::DeactivatedByHand(id, _) => Aspect::Record(id).into(),
             Assignment::Membership(group, member, _) => Aspect::Membership(group, member).into(),
             Assignment::PlainGroup(hash, _) => Aspect::PlainGroup(hash).into(),
@@ -94,8 +97,10 @@ impl Directory {
         let Self { has_had_leaver, ref sole_sender, .. } = *other;
         let leavers = (self.has_had_leaver != has_had_leaver || self.sole_sender != *sole_sender)
             .then(|| Assignment::Leavers { has_had_leaver, sole_sender: sole_sender.clone() });
+        let left_out = map_changes(&self.left_out.0, &other.left_out.0)
+            .map(|(id, later)| Assignment::LeftOut(id, later));
         let all = records.chain(members).chain(by_hand).chain(plain_groups).chain(removals);
-        all.chain(administrators).chain(leavers).map(Amendment)
+        all.chain(administrators).chain(leavers).chain(left_out).map(Amendment)
     }
 
     /// The users whose records differ from those `before`.
@@ -148,6 +153,7 @@ impl Directory {
                 self.has_had_leaver = has_had_leaver;
                 self.sole_sender.clone_from(sole_sender);
             }
+            Assignment::LeftOut(id, ref later) => self.set_later(id, later.clone()),
         }
     }
 

@@ -42,8 +42,10 @@ impl Directory {
         staff: Staff<'_>,
         entry: LogEntry,
     ) -> Result<Provisioned, Error> {
-        let apply = |operation: &Operation| self.apply_whole(operation, ledger, staff, entry);
-        apply(operation).or_else(|error| apply(&operation.deactivation().ok_or(error)?))
+        let apply = |to: &Self, it: &Operation| to.apply_whole(it, ledger, staff, entry);
+        let outcome = apply(self, operation)
+            .or_else(|error| apply(self, &operation.deactivation().ok_or(error)?));
+        self.reach_later_name(operation, outcome, ledger, apply)
     }
 
     fn apply_whole(
@@ -219,17 +221,26 @@ impl Directory {
         if kind == Kind::User && access.is_reserved(name) {
             return Err(Error::Taken(kind.named_by().to_owned()));
         }
-        if !access.is_handed_over(name) {
-            let is_group = kind == Kind::Group;
-            let guards_grants = self.is_plain_group(name) || (is_group && !entry.sender_may_change);
-            if (guards_grants && access.holds_anything(name))
-                || (is_group && (access.has_members(name) || access.is_object(name)))
-            {
-                return Err(Error::NotHandedOver(name.to_string()));
-            }
+        if !access.is_handed_over(name)
+            && self.needs_handover(kind, name, entry.sender_may_change, access)
+        {
+            return Err(Error::NotHandedOver(name.to_string()));
         }
         self.forget_plain_group(name);
         Ok(())
+    }
+
+    pub(super) fn needs_handover(
+        &self,
+        kind: Kind,
+        name: &Name,
+        sender_may_change: bool,
+        access: &Access<'_>,
+    ) -> bool {
+        let is_group = kind == Kind::Group;
+        let guards_grants = self.is_plain_group(name) || (is_group && !sender_may_change);
+        (guards_grants && access.holds_anything(name))
+            || (is_group && (access.has_members(name) || access.is_object(name)))
     }
 
     fn revise_login(

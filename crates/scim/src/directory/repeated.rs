@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use inforce_api::Name;
 use inforce_ledger::{Edition, Ledger, Op};
 
 use super::Directory;
@@ -20,9 +21,7 @@ impl Directory {
                 Op::Leave { subject, group } => _ = left.insert((subject, group)),
                 Op::Join { subject, group } if !left.contains(&(subject, group)) => {
                     if let Some(group) = self.id_of(Kind::Group, group)
-                        && let Some(member) = [Kind::User, Kind::Group]
-                            .into_iter()
-                            .find_map(|it| self.id_of(it, subject))
+                        && let Some(member) = self.member_id(subject)
                     {
                         self.set_member(group, member, true);
                     }
@@ -30,6 +29,24 @@ impl Directory {
                 _ => {}
             }
         }
+    }
+
+    /// The same for a resource that the directory did not have when root repeated those changes.
+    pub(super) fn list_memberships(&mut self, id: Id, name: &Name, ledger: &Ledger) {
+        for group in ledger.groups_of(name) {
+            if let Some(group) = self.id_of(Kind::Group, &group) {
+                self.set_member(group, id, true);
+            }
+        }
+        for member in ledger.members_of(name, usize::MAX).filter(|_| id.kind == Kind::Group) {
+            if let Some(member) = self.member_id(&member) {
+                self.set_member(id, member, true);
+            }
+        }
+    }
+
+    fn member_id(&self, subject: &str) -> Option<Id> {
+        [Kind::User, Kind::Group].into_iter().find_map(|it| self.id_of(it, subject))
     }
 
     fn id_of(&self, kind: Kind, subject: &str) -> Option<Id> {

@@ -4,14 +4,13 @@ use std::io::{self, BufWriter, IntoInnerError, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use inforce_api::AuditEntry;
+use inforce_api::{AuditEntry, Timestamp};
 use inforce_archive::End;
 use inforce_files::AtomicFile;
-use inforce_node::Replay;
-use inforce_protocol::Position;
+use inforce_node::{Omission, Replay};
 
 use super::replay::{Archive, Reach};
-use crate::commands::apply::END_OF_REQUEST;
+use crate::commands::apply::END_OF_REPEAT;
 use crate::commands::audit::show::describe;
 
 /// A file of the changes that a restore leaves out, and what that file lacks.
@@ -25,26 +24,30 @@ pub(super) struct LeftOut {
 }
 
 impl LeftOut {
-    /// Writes the changes that `archive` holds after `position` to `file`, as `inforce apply` reads
+    /// Writes the changes that `archive` holds after `until` to `file`, as `inforce apply` reads
     /// them. `state` and `reach` are the backup's.
     pub(super) fn write(
         mut state: Replay,
         mut reach: Reach,
         archive: &Archive,
-        position: Position,
+        until: Option<Timestamp>,
         file: &Path,
-    ) -> Result<Self> {
-        let end = reach.apply(&mut state, archive, None)?;
+    ) -> Result<(Self, Omission)> {
+        let mut end = reach.apply(&mut state, archive, until)?;
+        let position = reach.position;
+        if end.is_none() {
+            end = reach.apply(&mut state, archive, None)?;
+        }
         reach.gap = end.filter(|end| *end != End::Reached).map(|end| end.to_string());
 
         let mut out = BufWriter::new(AtomicFile::create(file)?);
         let mut others = Vec::new();
-        state.requests_after(position, |entry| {
+        let omission = state.omit_after(position, |entry| {
             others.extend(write_changes(entry, &mut out)?);
             Ok(())
         })?;
         out.into_inner().map_err(IntoInnerError::into_error)?.commit()?;
-        Ok(Self { file: file.to_owned(), reach, others })
+        Ok((Self { file: file.to_owned(), reach, others }, omission))
     }
 
     pub(super) fn describe(&self) -> Vec<String> {
@@ -73,7 +76,7 @@ fn write_changes(entry: AuditEntry, out: &mut impl Write) -> io::Result<Option<A
     }
     // Among the changes of another request, these could do something else, or be refused.
     if !entry.changes.is_empty() {
-        writeln!(out, "{END_OF_REQUEST}")?;
+        writeln!(out, "{END_OF_REPEAT}")?;
     }
     let is_repeated = entry.administration.is_none() && entry.changes.len() == entry.change_count;
     Ok((!is_repeated).then_some(entry))

@@ -1,0 +1,270 @@
+//! H2: a hold does not end while a lock-out that it acknowledged stands undone.
+//!
+//! During a hold root repeats changes that the restore has left out. Those are older than any
+//! lock-out that the hold has taken, but apply after it. So the lock-out must be the last word on its
+//! subject when the hold ends.
+
+use std::collections::HashMap;
+
+use inforce_api::{
+    Administration, AuditEntry, AuditOutcome, AuditQuery, Change, DEACTIVATED, Name, PageSize,
+    Problem, ProblemKind, RequestId,
+};
+use inforce_audit::{ReadError, Reader};
+use inforce_ledger::also_covered;
+use inforce_protocol::Position;
+use inforce_rights::ROOT_ACTOR;
+use inforce_scim::Operation;
+use inforce_state::State;
+
+/// The lock-outs that one refusal spells out.
+const MAX_NAMED: usize = 100;
+
+/// Starts the id of a request that repeats one which the restore has left out.
+const REPEAT: &str = "left-out-";
+
+/// The ways to lock a subject out. Other changes undo each.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Lock {
+    Suspension,
+    Deactivation,
+    Offboarding,
+}
+
+/// What the newest change that bears on a lock does to it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LastWord {
+    /// It locks, or is the identity provider's own, or has been reported.
+    Settled,
+    Lifts,
+}
+
+/// Reads the entries of a hold, the newest first.
+#[derive(Default)]
+pub(crate) struct Review {
+    /// Where the history that was in service ends, or zero if that is not known.
+    source: Position,
+    /// The provider's renames that were left out, by the old name.
+    renames: HashMap<String, Name>,
+    /// Those that root has repeated in the entries read so far.
+    renamed: HashMap<String, Name>,
+    /// The locks that those new names must be under.
+    carried: Vec<(Lock, Name)>,
+    last_words: HashMap<(Lock, String), LastWord>,
+    lifted: Vec<Change>,
+}
+
+/// A new id for a request that repeats one which a restore has left out.
+pub fn id_of_repeat() -> RequestId {
+    format!("{REPEAT}{}", RequestId::random()).parse().expect("it is short enough for an id")
+}
+
+/// Refuses a release, unless nothing is `lifted`.
+pub(crate) fn admit_release(lifted: &[Change]) -> Result<(), Problem> {
+    if lifted.is_empty() {
+        return Ok(());
+    }
+    let named = &lifted[..lifted.len().min(MAX_NAMED)];
+    let lines = named.iter().map(|it| serde_json::to_string(it).expect("a change suits JSON"));
+    let why = format!(
+        "later changes have undone {} of the lock-outs that this cluster took while it was held. \
+         Give these to `inforce apply -`, and release again. If somebody is meant to be back, let \
+         them in after the release:\n{}",
+        lifted.len(),
+        Vec::from_iter(lines).join("\n")
+    );
+    Err(Problem::new(ProblemKind::Conflict, why))
+}
+
+impl Review {
+    pub(crate) fn of(state: &State) -> Self {
+        let source = state.unsettled_source().unwrap_or_default();
+        let mut review = Self { source: source.position, ..Self::default() };
+        let renames = state.directory.left_out_renames();
+        review.renames.extend(renames.map(|[old, new]| (subject_of(old), new.clone())));
+        review
+    }
+
+    /// The lock-outs of the hold that a later request has undone. A hold goes on through a restore
+    /// of the held cluster.
+    pub(crate) fn lifted_lockouts(mut self, trail: &Reader) -> Result<Vec<Change>, ReadError> {
+        // A longer page would read on past the restore, where the trail may lack segments.
+        let limit = PageSize::try_from(1).expect("a page may have 1 row");
+        let mut query = AuditQuery { limit, ..AuditQuery::default() };
+        loop {
+            let page = trail.search(&query)?;
+            for entry in page.entries.iter().filter(|it| it.outcome == AuditOutcome::Applied) {
+                let is_first =
+                    self.source == Position::ZERO || entry.position <= self.source.next();
+                match entry.administration {
+                    Some(Administration::Restore {}) if is_first => return Ok(self.finish()),
+                    Some(Administration::Release {}) => return Ok(self.finish()),
+                    _ => self.read(entry),
+                }
+            }
+            query.after = page.next;
+            if page.next.is_none() {
+                return Ok(self.finish());
+            }
+        }
+    }
+
+    fn read(&mut self, entry: &AuditEntry) {
+        let is_providers = entry.reason.as_ref().is_some_and(|it| Operation::is_reason(it));
+        // A file's next request may end a lock-out that is itself a repeat.
+        let is_repeat = entry.actor.as_str() == ROOT_ACTOR
+            && entry.id.as_ref().is_some_and(|it| it.starts_with(REPEAT));
+        let changes = entry.changes.iter().rev().filter(|_| !is_repeat);
+        for (lock, change) in changes.filter_map(|it| Some((locked(it)?, it))) {
+            self.demand(lock, change);
+        }
+        let may_rename = is_repeat || entry.changes.iter().any(|it| locked(it).is_none());
+        let lifting = if is_providers { LastWord::Settled } else { LastWord::Lifts };
+        for change in entry.changes.iter().rev() {
+            if let Some(lock) = locked(change) {
+                if may_rename && lock.0 == Lock::Offboarding {
+                    self.renamed.extend(self.renames.remove_entry(&lock.1));
+                }
+                self.last_words.entry(lock).or_insert(LastWord::Settled);
+            } else if let Some(lock) = lifted(change) {
+                self.last_words.entry(lock).or_insert(lifting);
+            }
+        }
+    }
+
+    /// Reports a lock-out, unless the later entries leave it standing under each name of its subject.
+    fn demand(&mut self, (lock, subject): (Lock, String), change: &Change) {
+        self.carried.extend(self.renamed.get(&subject).map(|new| (lock, new.clone())));
+        if let Some(last_word @ LastWord::Lifts) = self.last_words.get_mut(&(lock, subject)) {
+            *last_word = LastWord::Settled;
+            self.lifted.push(change.clone());
+        }
+    }
+
+    fn finish(mut self) -> Vec<Change> {
+        for (lock, new) in self.carried {
+            let last_word = self.last_words.insert((lock, subject_of(&new)), LastWord::Settled);
+            // A name that was given nothing needs no offboarding.
+            if last_word.map_or(lock != Lock::Offboarding, |it| it == LastWord::Lifts) {
+                self.lifted.push(lock.on(new));
+            }
+        }
+        self.lifted
+    }
+}
+
+impl Lock {
+    fn on(self, subject: Name) -> Change {
+        match self {
+            Self::Suspension => Change::Suspend { subject },
+            Self::Offboarding => Change::RevokeAll { subject },
+            Self::Deactivation => {
+                Change::Join { subject, group: Name::new(DEACTIVATED).expect("it is a name") }
+            }
+        }
+    }
+}
+
+fn locked(change: &Change) -> Option<(Lock, String)> {
+    match change {
+        Change::Suspend { subject } => Some((Lock::Suspension, subject_of(subject))),
+        Change::RevokeAll { subject } => Some((Lock::Offboarding, subject_of(subject))),
+        Change::Join { subject, group } if group.as_str() == DEACTIVATED => {
+            Some((Lock::Deactivation, subject_of(subject)))
+        }
+        _ => None,
+    }
+}
+
+fn lifted(change: &Change) -> Option<(Lock, String)> {
+    match change {
+        Change::Resume { subject } => Some((Lock::Suspension, subject_of(subject))),
+        Change::Leave { subject, group } if group.as_str() == DEACTIVATED => {
+            Some((Lock::Deactivation, subject_of(subject)))
+        }
+        Change::Grant { subject, .. } | Change::Join { subject, .. } => {
+            Some((Lock::Offboarding, subject_of(subject)))
+        }
+        Change::WriteTuple { user, tombstone: false, .. } => {
+            let object = user.split_once('#').map_or(user.as_str(), |(object, _)| object);
+            Some((Lock::Offboarding, also_covered(object).unwrap_or(object.into()).into_owned()))
+        }
+        _ => None,
+    }
+}
+
+/// One spelling for `user:ana` and `ana`.
+fn subject_of(name: &Name) -> String {
+    also_covered(name).unwrap_or(name.as_str().into()).into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// The subjects of the lock-outs that `requests` leave undone. Each has its reason and changes.
+    /// The restore has left out those whose reasons start with "part".
+    fn undone(requests: &[(&str, Value)]) -> Vec<String> {
+        let mut review = Review::default();
+        review.renames.insert("ana.ruiz".into(), "ana.berg".parse().unwrap());
+        for (reason, changes) in requests.iter().rev() {
+            let id = reason.starts_with("part").then(id_of_repeat);
+            let entry = json!({"position": 7, "time": "2030-01-01T00:00:00Z", "actor": "root", "id": id,
+                "reason": reason, "outcome": "applied", "changes": changes, "change_count": 0, "hash": ""});
+            review.read(&serde_json::from_value(entry).unwrap());
+        }
+        review.finish().iter().map(|it| locked(it).unwrap().1).collect()
+    }
+
+    fn on(op: &str, subject: &str) -> Value {
+        json!({"op": op, "subject": subject})
+    }
+
+    #[test]
+    fn a_tuple_undoes_an_offboarding_under_either_spelling() {
+        let write = |user| json!({"op": "write_tuple", "store": "s", "user": user, "relation": "r", "object": "a:1"});
+        let offboard = ["ana", "user:bo", "team/x", "cy"].map(|it| on("revoke_all", it));
+        let file = ["user:ana", "user:bo", "team:x#member", "user:di"].map(write);
+        let requests = [("left", json!(offboard)), ("file", json!(file))];
+        assert_eq!(undone(&requests), ["team/x", "bo", "ana"]);
+    }
+
+    #[test]
+    fn a_lockout_counts_beside_other_changes_unless_its_own_request_ends_it() {
+        let grant =
+            |subject| json!({"op": "grant", "subject": subject, "action": "a", "resource": "r"});
+        let own = json!([on("revoke_all", "bo"), on("revoke_all", "cy"), grant("cy")]);
+        assert_eq!(undone(&[("own", own.clone()), ("part 1", json!([grant("bo")]))]), ["bo"]);
+        let alike = [("own", own.clone()), ("part 1", own), ("part 2", json!([grant("bo")]))];
+        assert_eq!(undone(&alike), ["cy", "bo"]);
+    }
+
+    #[test]
+    fn a_lockout_must_follow_a_rename_that_is_repeated_after_it() {
+        let join = json!({"op": "join", "subject": "ana.berg", "group": "staff"});
+        let rename = || ("part 1", json!([join, on("revoke_all", "ana.ruiz")]));
+        for op in ["suspend", "revoke_all"] {
+            let of = |subject| ("own", json!([on(op, subject)]));
+            assert_eq!(undone(&[of("ana.ruiz"), rename()]), ["ana.berg"]);
+            assert_eq!(undone(&[of("ana.ruiz"), rename(), of("ana.berg")]), [""; 0]);
+            assert_eq!(undone(&[rename(), of("ana.ruiz")]), [""; 0], "its next holder's");
+        }
+    }
+
+    #[test]
+    fn a_file_may_end_its_own_lockouts_and_the_provider_its_own() {
+        let join = json!({"op": "join", "subject": "bo", "group": DEACTIVATED});
+        let leave = json!({"op": "leave", "subject": "bo", "group": DEACTIVATED});
+        let requests = [
+            ("part 1", json!([on("suspend", "ana"), on("resume", "cy")])),
+            ("part 2", json!([on("resume", "ana")])),
+            ("part 3", json!([on("suspend", "di")])),
+            ("part 4", json!([on("resume", "di")])),
+            ("SCIM: update 1", json!([join])),
+            ("SCIM: update 1", json!([leave])),
+        ];
+        assert_eq!(undone(&requests), [""; 0]);
+    }
+}

@@ -1,0 +1,27 @@
+//! What the end of a hold does for the identity provider's users whom the restore had left out.
+
+use std::io;
+
+use inforce_index::Delta;
+use inforce_protocol::Position;
+
+use super::State;
+
+impl State {
+    /// Gives the directory those whose changes root has repeated, as if the provider had sent them.
+    pub(super) fn settle_left_out(
+        &mut self,
+        position: Position,
+        delta: &mut Delta,
+    ) -> io::Result<()> {
+        let mut directory = self.directory.clone();
+        directory.settle_left_out(&self.ledger);
+        self.match_administrators(&mut directory);
+        let people = self.new_people(&directory);
+        if !people.is_empty() {
+            delta.merge(self.ledger.add_people(position, people).map_err(io::Error::other)?);
+        }
+        self.directory = directory;
+        Ok(())
+    }
+}
