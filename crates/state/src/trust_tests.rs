@@ -343,6 +343,7 @@ fn an_administrator_under_an_external_id_shares_every_lock_out_of_her_user() {
 fn a_held_cluster_gives_no_server_a_certificate() {
     let mut node = Node::new();
     let root = Actor::root();
+    assert_eq!(node.act(&root, "", Administration::Restore {}), APPLIED);
     let server = "web".parse().unwrap();
     let expires_at = inforce_api::time(node.now_ms + 60_000);
     let invitation = Administration::IssueEnrolmentTokens { servers: vec![server], expires_at };
@@ -354,10 +355,10 @@ fn a_held_cluster_gives_no_server_a_certificate() {
         Administration::Enrol { token: text(), key: text(), issuer: text(), issued_at },
         Administration::RenewCertificate { key: text(), issuer: text() },
     ] {
-        assert_eq!(node.act(&root, "", Administration::Restore {}), APPLIED);
         assert_eq!(node.act(&web, "", action.clone()), Err(Refusal::Held));
         assert_eq!(node.act(&root, "", Administration::Release {}), APPLIED);
         assert_eq!(node.act(&web, "", action), APPLIED);
+        assert_eq!(node.act(&root, "", Administration::Restore {}), APPLIED);
     }
 }
 
