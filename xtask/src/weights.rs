@@ -17,7 +17,8 @@ const LISTED: &[(&str, usize)] = &[
     ("oracle/seeds ", 4),
     ("sim/seeds ", 8),
     ("sim/command ", 3),
-    ("fuzz/", 1),
+    // They are held to CPU time, which a busy thread on the same core doubles.
+    ("fuzz/", 2),
     ("models/", 1),
     ("condition/conditions ", 1),
     ("index/inforce_index interleavings::", 1),

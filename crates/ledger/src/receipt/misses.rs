@@ -20,6 +20,9 @@ use crate::{Op, fold_case};
 const COMPARED: usize = 2_048;
 const STEPS_PER_COMPARISON: usize = 8;
 
+/// Two names count as one comparison more for each so many bytes.
+const BYTES_PER_COMPARISON: usize = 128;
+
 /// A name in its space.
 type End = (Space, Id);
 
@@ -139,16 +142,17 @@ impl Search<'_> {
         relations: fn(Space) -> &'static [(Relation, Space)],
     ) -> Vec<End> {
         let object = User::parse(name).ok().map(|it| it.object.subject());
-        self.neighbours(ends, relations, |other| {
+        self.neighbours(name, ends, relations, |other| {
             let mut names = [name].into_iter().chain(object.as_deref());
             lacks_type(name, other)
                 || names.any(|it| are_alike(it, other) || differ_by_domain(it, other))
         })
     }
 
-    /// The neighbours of `ends` whose names are wanted, among as many as may be compared.
+    /// The neighbours of `ends` whose names are wanted, among as many as may be compared with `name`.
     fn neighbours(
         &self,
+        name: &str,
         ends: &[End],
         relations: fn(Space) -> &'static [(Relation, Space)],
         is_wanted: impl Fn(&str) -> bool,
@@ -162,16 +166,21 @@ impl Search<'_> {
                 state.edges(relation, id).map(move |edge| (space, far_end(edge)))
             })
         });
-        let is_wanted = |&(space, id): &End| is_wanted(&state.name(space, id));
-        let is_paid = |_: &End| (1..STEPS_PER_COMPARISON).all(|_| state.step());
-        neighbours.take(COMPARED).take_while(is_paid).filter(is_wanted).collect()
+        let named = neighbours.take(COMPARED).map(|end: End| (end, state.name(end.0, end.1)));
+        let is_paid = |(_, other): &(End, String)| {
+            let comparisons = 1 + (name.len() + other.len()) / BYTES_PER_COMPARISON;
+            (1..STEPS_PER_COMPARISON * comparisons).all(|_| state.step())
+        };
+        named.take_while(is_paid).filter(|it| is_wanted(&it.1)).map(|it| it.0).collect()
     }
 
     /// The facts that there could be from one name to another, at their homes.
     fn facts_between(&self, (lower, below): End, (upper, above): End) -> Vec<Edge> {
         let state = self.state;
         let tuples = |relation, from, to| {
-            state.labels(relation, from).map(move |label| Edge::tuple(relation, from, label, to))
+            state
+                .possible_labels(relation, from)
+                .map(move |label| Edge::tuple(relation, from, label, to))
         };
         match (lower, upper) {
             (Space::Subject, Space::Resource) => {

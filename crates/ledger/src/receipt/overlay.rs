@@ -170,6 +170,18 @@ impl<'a> Overlay<'a> {
         std::iter::successors(first(0), move |label| first(label.0 + 1))
     }
 
+    /// At least the labels that one set had before the request. Unlike [`Self::labels`], it walks
+    /// no tuples that await a sweep.
+    pub(super) fn possible_labels(&self, relation: Relation, from: Id) -> impl Iterator<Item = Id> {
+        let first = move |label: u32| {
+            let first = Edge::link(relation, from, Id(label));
+            let probe = self.region_of(first)?.probe(first).filter(|_| self.step())?;
+            let (Probe::Counts(edge) | Probe::AbsentUpTo(edge)) = probe;
+            Some(edge.to)
+        };
+        std::iter::successors(first(0), move |label| first(label.0.checked_add(1)?))
+    }
+
     /// The tuples of one label in one set.
     pub(super) fn tuples(
         &self,

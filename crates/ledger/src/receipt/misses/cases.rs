@@ -88,7 +88,7 @@ impl Search<'_> {
         let folded = Vec::from_iter(spellings(target.above).map(|it| fold_case(&it).into_owned()));
         let is_same = |name: &str| folded.iter().any(|it| *it == fold_case(name));
         let mut upper = self.called(target.above);
-        upper.extend(self.neighbours(&lower, leaving, is_same));
+        upper.extend(self.neighbours(target.above, &lower, leaving, is_same));
         self.removal_between(&lower, target.verb, &upper)
     }
 

@@ -155,3 +155,17 @@ fn a_tombstone_among_many_groups_blocks_only_whom_it_blocked_and_is_never_shown_
     assert_eq!(visitors, Ok(UserIds { allowed: vec!["*".into()], excluded: vec!["ana".into()] }));
     assert_eq!(lister.named(Object::parse("doc:1").unwrap(), "visitor").unwrap(), ["user:*"]);
 }
+
+#[test]
+fn repeated_removals_are_verified_beside_many_tuples_that_await_a_sweep() {
+    let mut node = Node::new();
+    node.model(&Model::parse(&["team#member: [user]", "doc#reader: [team#member]"]).json())
+        .unwrap();
+    let share = |n| format!("team:t{n}#member reader doc:1");
+    node.write((0..20_000).map(share)).unwrap();
+    let offboard = |n| json!({"op": "revoke_all", "subject": format!("team:t{n}")});
+    node.send((0..20_000).map(offboard).collect()).unwrap();
+    let receipt =
+        node.receipt((19_950..20_000).map(|n| change("delete_tuple", &share(n))).collect());
+    assert_eq!(receipt.unverified, [] as [u32; 0]);
+}
