@@ -45,9 +45,13 @@ impl RegionDir {
         }
     }
 
+    pub(crate) fn is_gone(&self) -> bool {
+        !self.path.exists()
+    }
+
     fn prepare(&mut self) -> io::Result<()> {
         check_place(&self.region)?;
-        if !self.path.exists() {
+        if self.is_gone() {
             create(&self.path, self.mode, self.group)?;
             check_place(&self.region)?;
         }

@@ -83,6 +83,12 @@ impl Supervisor {
                 pause = (pause * 2).min(LONGEST_PAUSE_FOR_ROOM);
                 continue;
             }
+            if matches!(ended, Err(CacheError::Region(_)))
+                && dir.as_ref().is_some_and(RegionDir::is_gone)
+            {
+                tracing::warn!("the region's directory was deleted: loading the state again");
+                continue;
+            }
             match (ended?, self.config.layout.path()) {
                 (Some(reload), path) => {
                     handover.succeed(path.and_then(|path| close_abandoned(path).ok()?));

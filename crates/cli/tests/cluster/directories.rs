@@ -1,6 +1,7 @@
 //! Directories that are shared by mistake, read by others, read-only, or emptied by a cleaner.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -75,9 +76,10 @@ async fn a_deleted_region_is_made_again_and_the_agent_is_not_ready_meanwhile() {
     assert_eq!(old.check_waiting(&ana).await, Deny);
 }
 
-#[tokio::test]
-async fn a_deleted_region_directory_comes_back_with_the_mode_that_lets_workers_in() {
-    let cluster = Cluster::start(1).await;
+const WORKERS_MODE: u32 = 0o2710;
+
+/// Stops the server, and gives it a region in a directory that an operator has set up.
+async fn move_the_region(cluster: &Cluster) -> PathBuf {
     let server = cluster.server(0);
     let dir = cluster.dir().join("memory");
     let old = server.cache.to_str().unwrap();
@@ -85,16 +87,46 @@ async fn a_deleted_region_directory_comes_back_with_the_mode_that_lets_workers_i
     server.stop().await;
     fs::set_permissions(cluster.dir(), fs::Permissions::from_mode(0o755)).unwrap();
     fs::create_dir(&dir).unwrap();
-    fs::set_permissions(&dir, fs::Permissions::from_mode(0o2710)).unwrap();
+    fs::set_permissions(&dir, fs::Permissions::from_mode(WORKERS_MODE)).unwrap();
     server.edit_argv(|argv| {
         *argv.iter_mut().find(|word| *word == old).unwrap() = region.display().to_string();
     });
-    server.start().unwrap();
-    eventually("there is a region", async || region.exists()).await;
+    region
+}
 
-    fs::remove_dir_all(&dir).unwrap();
-    eventually("there is one again", async || region.exists()).await;
-    assert_eq!(fs::metadata(&dir).unwrap().permissions().mode() & 0o7777, 0o2710);
+async fn assert_its_directory_comes_back(region: &Path) {
+    let dir = region.parent().unwrap();
+    // The agent may post its notice there while the directory is being emptied.
+    while let Err(error) = fs::remove_dir_all(dir) {
+        assert_eq!(error.kind(), ErrorKind::DirectoryNotEmpty);
+    }
+    eventually("there is a new region", async || region.exists()).await;
+    assert_eq!(fs::metadata(dir).unwrap().permissions().mode() & 0o7777, WORKERS_MODE);
+}
+
+#[tokio::test]
+async fn a_deleted_region_directory_comes_back_with_the_mode_that_lets_workers_in() {
+    let cluster = Cluster::start(1).await;
+    let region = move_the_region(&cluster).await;
+    cluster.server(0).start().unwrap();
+    eventually("there is a region", async || region.exists()).await;
+    assert_its_directory_comes_back(&region).await;
+}
+
+#[tokio::test]
+async fn a_region_directory_that_is_deleted_during_a_load_comes_back_with_its_mode() {
+    let cluster = Cluster::start(1).await;
+    let server = cluster.server(0);
+    let region = move_the_region(&cluster).await;
+    fs::remove_file(server.data.join("checkpoint")).ok();
+    for node in cluster.nodes() {
+        node.stop().await;
+    }
+    server.start().unwrap();
+    let posted = || fs::read_dir(region.parent().unwrap()).unwrap().next();
+    eventually("the agent has begun to load", async || posted().is_some()).await;
+    let restart = async { cluster.nodes().iter().for_each(|node| node.start().unwrap()) };
+    tokio::join!(biased; assert_its_directory_comes_back(&region), restart);
 }
 
 /// A mount, since permissions do not stop root. Its namespaces take no privilege.

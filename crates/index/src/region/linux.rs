@@ -1,11 +1,11 @@
 //! All that a region needs from Linux. `elsewhere.rs` takes this file's place on other systems.
 
 use std::ffi::{OsString, c_int};
-use std::fs::{self, DirBuilder, File, Metadata, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, Read};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
@@ -56,7 +56,6 @@ fn digest(path: &str, seed: u64) -> io::Result<u64> {
 
 /// The agent writes, and the workers in its group read.
 const MODE: u32 = 0o640;
-const DIRECTORY_MODE: u32 = 0o750;
 
 /// A new file, locked until it is closed. It has no name yet, so a writer that dies leaves nothing
 /// behind.
@@ -66,7 +65,6 @@ pub(crate) fn new_file(place: Option<&Path>) -> io::Result<File> {
     };
     let folder = place.parent().filter(|folder| !folder.as_os_str().is_empty());
     let folder = folder.unwrap_or(Path::new("."));
-    DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(folder)?;
     check_place(place)?;
     let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
     let file = File::from(rustix::fs::open(folder, flags, Mode::empty())?);
