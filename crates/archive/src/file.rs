@@ -79,6 +79,8 @@ pub(crate) struct Records {
 impl Records {
     pub(crate) fn open(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
+        // The page cache would hide what the disk has lost.
+        _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
         let length = file.metadata()?.len();
         let rest = BufReader::new(file).take(length);
         let mut records = Self { rest, hash: Hash::default(), damaged: false, chain: Vec::new() };

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use inforce_link::{BadSignature, Signature};
 use inforce_log::Committed;
-use inforce_protocol::{LogPrefix, Position};
+use inforce_protocol::{LogPrefix, Origin, Position};
 
 use crate::file::{Name, Records};
 use crate::{Batch, Point};
@@ -55,11 +55,7 @@ impl Reader {
         backup: LogPrefix,
         verify: impl FnMut(&[u8; 32], &Signature) -> Result<(), BadSignature> + 'static,
     ) -> io::Result<Self> {
-        let mut files = Name::list(dir)?;
-        let precedes = |it: &Name| it.origin == backup.origin() && it.after <= backup.position();
-        let first = files.iter().rposition(precedes);
-        let first = first.or(files.iter().position(|it| it.origin == backup.origin()));
-        let files = files.split_off(first.unwrap_or(files.len().saturating_sub(1))).into();
+        let files = files_from(dir, backup.origin(), backup.position())?;
         Ok(Self {
             dir: dir.to_owned(),
             files,
@@ -70,6 +66,23 @@ impl Reader {
             end: None,
             verify: Box::new(verify),
         })
+    }
+
+    /// Fails if a replay from the position `from` would meet damage or a gap before `upto`. It
+    /// checks no signature.
+    pub fn check(dir: &Path, mut from: Position, upto: Point) -> io::Result<()> {
+        let mut reader = Self::open(dir, LogPrefix::default(), |_, _| Ok(()))?;
+        reader.files = files_from(dir, upto.origin, from)?;
+        while from < upto.mark.position {
+            let next = reader.next_batch()?.and_then(|batch| match batch.after.mark.position {
+                _ if batch.after.origin != upto.origin => Err(End::OtherHistory(reader.path())),
+                after if after > from => Err(End::Gap(after)),
+                _ => Ok(batch.upto),
+            });
+            let stops = |end| io::Error::other(format!("a replay stops at position {from}: {end}"));
+            from = from.max(reader.reached.insert(next.map_err(stops)?).mark.position);
+        }
+        Ok(())
     }
 
     /// The next entry, or why there is none. It fails if records were rewritten, checksums and
@@ -151,4 +164,12 @@ impl Reader {
         let (path, _) = self.open.as_ref().filter(|(_, records)| records.damaged)?;
         Some(End::Damaged(path.clone()))
     }
+}
+
+/// The files that a replay needs, to go on from `position` in the history `origin`.
+fn files_from(dir: &Path, origin: Origin, position: Position) -> io::Result<VecDeque<Name>> {
+    let mut files = Name::list(dir)?;
+    let first = files.iter().rposition(|it| it.origin == origin && it.after <= position);
+    let first = first.or(files.iter().position(|it| it.origin == origin));
+    Ok(files.split_off(first.unwrap_or(files.len().saturating_sub(1))).into())
 }

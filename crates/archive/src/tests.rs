@@ -101,6 +101,37 @@ fn no_altered_byte_goes_unnoticed() {
 }
 
 #[test]
+fn a_check_fails_exactly_if_a_replay_would_stop_early() {
+    let log = Log(vec![1; 9]);
+    let dir = TempDir::new().unwrap();
+    let torn = log.archive(dir.path(), &[1, 3, 4]);
+    fs::write(&torn, fs::read(&torn).unwrap().split_last().unwrap().1).unwrap();
+    let files = [torn, log.archive(dir.path(), &[3, 5, 6]), log.archive(dir.path(), &[6, 9])];
+    let passing = || {
+        let passes = |&from: &usize| {
+            let checked = Reader::check(dir.path(), Position(from as u64), log.batch(6, 9).upto);
+            let is_whole = replay(&dir, log.at(from)).is_ok_and(|(position, _)| position == 9);
+            assert_eq!(checked.is_ok(), is_whole, "from {from}: {checked:?}");
+            is_whole
+        };
+        (1..9).filter(passes).count()
+    };
+    assert_eq!(passing(), 8);
+    for file in files {
+        let whole = fs::read(&file).unwrap();
+        for index in (0..whole.len()).step_by(16) {
+            let mut bytes = whole.clone();
+            bytes[index] ^= 0x80;
+            fs::write(&file, bytes).unwrap();
+            passing();
+        }
+        fs::remove_file(&file).unwrap();
+        assert!(passing() < 8);
+        fs::write(&file, whole).unwrap();
+    }
+}
+
+#[test]
 fn a_file_that_is_rewritten_with_good_checksums_breaks_the_chain() {
     let log = Log(vec![1; 9]);
     let dir = TempDir::new().unwrap();

@@ -1,16 +1,22 @@
 //! `inforce archive`: copies the log's entries off the nodes as they commit.
 
+mod scrub;
+
 use std::convert::Infallible;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use inforce_api::client::{self, Client};
 use inforce_api::{LogQuery, ProblemKind, Timestamp, unix_ms};
 use inforce_archive::{Batch, Point, Writer};
+use inforce_log::Backup;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
+use self::scrub::Scrubber;
 use super::backup;
 use crate::connection::Connection;
 use crate::output::Output;
@@ -33,8 +39,8 @@ const BACKUP_POLL_INTERVAL: Duration = Duration::from_secs(5);
 ///
 /// Run it on a machine that is not a node, and name every node in --url. It takes a backup into
 /// DIR, and appends each later entry of the log to DIR/archive. If the nodes have dropped entries
-/// that it lacks, or were restored, it logs an error and goes on from a new backup. Its token needs
-/// the rights `operate` and `read`.
+/// that it lacks, or were restored, or if it finds the archive damaged, it logs an error and goes on
+/// from a new backup. Its token needs the rights `operate` and `read`.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  inforce archive /var/backups/inforce --cluster demo")]
 pub(crate) struct Args {
@@ -44,14 +50,16 @@ pub(crate) struct Args {
     connection: Connection,
 }
 
-struct Archiver {
-    client: Client,
-    dir: PathBuf,
+struct Archiver<'a> {
+    client: &'a Client,
+    dir: &'a Path,
     output: Output,
     writer: Writer,
     /// The node that gave the last batch is asked first for the next.
     node: usize,
     query: LogQuery,
+    reached: watch::Sender<Option<Point>>,
+    has_found_damage: &'a AtomicBool,
 }
 
 /// What came of asking each node in turn.
@@ -63,19 +71,26 @@ enum Fetched {
 }
 
 pub(crate) async fn run(Args { dir, connection }: Args, output: Output) -> Result<()> {
-    let client = connection.client()?;
+    let client = &connection.client()?;
+    let dir = dir.as_path();
     let archive = dir.join(ARCHIVE_DIR);
     become_member(output)?;
     let interrupted = interrupted()?;
     let writer = Writer::open(&archive).with_context(|| archive.display().to_string())?;
-    let archiver = Archiver { client, dir, output, writer, node: 0, query: LogQuery::default() };
+    let has_found_damage = &AtomicBool::new(false);
+    let (reached, end) = watch::channel(None);
+    let query = LogQuery::default();
+    let archiver =
+        Archiver { client, dir, output, writer, node: 0, query, reached, has_found_damage };
+    let scrubber = Scrubber { client, dir, output, end, has_found_damage };
     tokio::select! {
         _ = interrupted => Ok(()),
         failed = archiver.run() => failed.map(drop),
+        failed = scrubber.run() => failed.map(drop),
     }
 }
 
-impl Archiver {
+impl Archiver<'_> {
     async fn run(mut self) -> Result<Infallible> {
         let mut end = self.writer.end();
         match end {
@@ -87,7 +102,7 @@ impl Archiver {
         loop {
             if Instant::now() >= next_poll {
                 next_poll = Instant::now() + BACKUP_POLL_INTERVAL;
-                self.query.backup_unix_ms = newest_backup(&self.dir).map_or(0, unix_ms);
+                self.query.backup_unix_ms = newest_backup(self.dir).map_or(0, |it| unix_ms(it.0));
             }
             let fetched = self.fetch(end).await?;
             let was_failing =
@@ -97,8 +112,10 @@ impl Archiver {
                     self.writer.append(&batch).context("cannot write the archive")?;
                     let unix_ms = batch.unix_ms().unwrap_or(self.query.unix_ms);
                     let after = batch.upto.mark.position;
-                    self.query = LogQuery { after, unix_ms, after_gap: false, ..self.query };
+                    let after_gap = self.has_found_damage.swap(false, Ordering::Relaxed);
+                    self.query = LogQuery { after, unix_ms, after_gap, ..self.query };
                     end = Some(batch.upto);
+                    self.reached.send_replace(end);
                     if was_failing {
                         tracing::info!("archiving again, at position {after}");
                     }
@@ -149,21 +166,26 @@ impl Archiver {
                 self.query.after
             );
         }
-        let file = self.dir.join(Timestamp::now().strftime("%FT%H%M%S%.3f.backup").to_string());
-        if let Err(error) = backup::take(&self.client, &file, Duration::ZERO, self.output).await {
-            anyhow::ensure!(file.exists(), error);
-            tracing::warn!("{error:#}");
-        }
-        let backup = backup::open(&file)?;
+        let backup = take_backup(self.client, self.dir, self.output).await?;
         let unix_ms = unix_ms(backup.time().try_into()?);
         self.query = LogQuery { after: backup.position(), unix_ms, after_gap, ..self.query };
         Ok(())
     }
 }
 
-/// When the last `*.backup` in `dir` was written. A backup gets its name only once it is verified.
-fn newest_backup(dir: &Path) -> Option<Timestamp> {
+async fn take_backup(client: &Client, dir: &Path, output: Output) -> Result<Backup> {
+    let file = dir.join(Timestamp::now().strftime("%FT%H%M%S%.3f.backup").to_string());
+    if let Err(error) = backup::take(client, &file, Duration::ZERO, output).await {
+        anyhow::ensure!(file.exists(), error);
+        tracing::warn!("{error:#}");
+    }
+    backup::open(&file)
+}
+
+/// The last `*.backup` in `dir`, and when it was written. A backup gets its name only once it is verified.
+fn newest_backup(dir: &Path) -> Option<(Timestamp, PathBuf)> {
     let files = fs::read_dir(dir).ok()?.flatten();
     let backups = files.filter(|file| file.path().extension().is_some_and(|it| it == "backup"));
-    backups.filter_map(|file| file.metadata().ok()?.modified().ok()).max()?.try_into().ok()
+    let written = |file: &fs::DirEntry| file.metadata().ok()?.modified().ok()?.try_into().ok();
+    backups.filter_map(|file| Some((written(&file)?, file.path()))).max()
 }

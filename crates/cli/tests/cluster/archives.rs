@@ -410,6 +410,36 @@ async fn a_gap_is_reported_and_closed_by_a_new_backup_and_no_replay_passes_a_gap
 }
 
 #[tokio::test]
+async fn the_archiver_finds_damage_and_bridges_it_before_a_restore_needs_that_file() {
+    let cluster = Cluster::start(0).await;
+    cluster.write(["ana", "bo"].map(|name| reader(name).grant())).await;
+    let archiver = cluster.archiver().await;
+    cluster.write([reader("bo").revoke()]).await;
+    cluster.wait_for_archive().await;
+    // A start reads the last file in any case.
+    archiver.restart().unwrap();
+    eventually("there is a second file", async || cluster.archive_files().len() > 1).await;
+    archiver.kill();
+    assert_eq!(cluster.backups().len(), 1);
+    let file = &cluster.archive_files()[0];
+    let mut bytes = fs::read(file).unwrap();
+    let revocation = bytes.windows(3).position(|it| it == b"\x02bo").unwrap();
+    bytes[revocation + 1] = b'c';
+    fs::write(file, bytes).unwrap();
+
+    archiver.start().unwrap();
+    logged(&archiver, "THE ARCHIVE IS DAMAGED").await;
+    let alerts = async || cluster.metric("inforce_archive_gaps_total").await.iter().sum::<f64>();
+    eventually("it is bridged", async || cluster.backups().len() == 2 && alerts().await >= 1.0)
+        .await;
+    cluster.write([reader("ana").revoke()]).await;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+    cluster.restore_from(1, "--replay").await.ended(0, "the archive ends there, with no seal");
+    assert!(cluster.export().await.is_empty());
+}
+
+#[tokio::test]
 async fn a_file_of_left_out_changes_that_stops_at_a_gap_or_at_damage_is_called_incomplete() {
     let cluster =
         Cluster::start_with(|it| it.node_args = vec!["--snapshot-every=100".into()]).await;
