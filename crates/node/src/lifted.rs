@@ -59,6 +59,11 @@ pub fn id_of_repeat() -> RequestId {
     format!("{REPEAT}{}", RequestId::random()).parse().expect("it is short enough for an id")
 }
 
+/// Whether `entry` stands for a request of the identity provider.
+pub fn is_providers(entry: &AuditEntry) -> bool {
+    entry.reason.as_ref().is_some_and(|it| Operation::is_reason(it))
+}
+
 /// Refuses a release, unless nothing is `lifted`.
 pub(crate) fn admit_release(lifted: &[Change]) -> Result<(), Problem> {
     if lifted.is_empty() {
@@ -110,7 +115,7 @@ impl Review {
     }
 
     fn read(&mut self, entry: &AuditEntry) {
-        let is_providers = entry.reason.as_ref().is_some_and(|it| Operation::is_reason(it));
+        let is_providers = is_providers(entry);
         // A file's next request may end a lock-out that is itself a repeat.
         let is_repeat = entry.actor.as_str() == ROOT_ACTOR
             && entry.id.as_ref().is_some_and(|it| it.starts_with(REPEAT));

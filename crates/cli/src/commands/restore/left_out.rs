@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, IntoInnerError, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use inforce_api::{AuditEntry, Timestamp};
+use inforce_api::{AuditEntry, Change, Timestamp};
 use inforce_archive::End;
 use inforce_files::AtomicFile;
 use inforce_node::{Omission, Replay};
@@ -71,11 +71,21 @@ impl LeftOut {
 
 /// Writes the changes of `entry`, and gives it back if those do not repeat it.
 fn write_changes(entry: AuditEntry, out: &mut impl Write) -> io::Result<Option<AuditEntry>> {
-    for change in &entry.changes {
-        writeln!(out, "{}", serde_json::to_string(change)?)?;
-    }
-    // Among the changes of another request, these could do something else, or be refused.
-    if !entry.changes.is_empty() {
+    // Only the provider may change memberships and their tombstones in one request. No server answers
+    // between the two parts, since the cluster is held.
+    let is_providers = inforce_node::is_providers(&entry);
+    let comes_last = |change: &&Change| match change {
+        Change::WriteTuple { object, .. } | Change::DeleteTuple { object, .. } => {
+            is_providers && object.starts_with("group:")
+        }
+        _ => false,
+    };
+    let (last, first): (Vec<_>, Vec<_>) = entry.changes.iter().partition(comes_last);
+    for request in [first, last].iter().filter(|it| !it.is_empty()) {
+        for change in request {
+            writeln!(out, "{}", serde_json::to_string(change)?)?;
+        }
+        // Among the changes of another request, these could do something else, or be refused.
         writeln!(out, "{END_OF_REPEAT}")?;
     }
     let is_repeated = entry.administration.is_none() && entry.changes.len() == entry.change_count;
@@ -87,6 +97,29 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn a_providers_tombstone_comes_after_the_request_that_ends_its_membership() {
+        let changes = json!([
+            {"op": "leave", "subject": "ana", "group": "group/agency"},
+            {"op": "write_tuple", "store": "s", "user": "user:ana", "relation": "member",
+                "object": "group:agency", "tombstone": true},
+            {"op": "leave", "subject": "bo", "group": "group/agency"},
+        ]);
+        for (reason, expected) in [
+            ("SCIM: update 1", "leave leave end write_tuple end"),
+            ("by hand", "leave write_tuple leave end"),
+        ] {
+            let entry = json!({"position": 7, "time": "2030-01-01T00:00:00Z", "actor": "a", "reason": reason,
+                "outcome": "applied", "changes": changes, "change_count": 3, "hash": ""});
+            let mut file = Vec::new();
+            write_changes(serde_json::from_value(entry).unwrap(), &mut file).unwrap();
+            let lines =
+                serde_json::Deserializer::from_slice(&file).into_iter::<serde_json::Value>();
+            let ops = lines.map(|it| it.unwrap()["op"].as_str().unwrap_or("end").to_owned());
+            assert_eq!(Vec::from_iter(ops).join(" "), expected);
+        }
+    }
 
     #[test]
     fn a_request_whose_changes_are_only_counted_is_named() {
