@@ -38,6 +38,10 @@ pub(crate) struct Service {
     pub(crate) run: u64,
     /// The node that it has drained, or is about to.
     pub(crate) drained: Option<Drained>,
+    /// See [`OwnDrain::lasts`].
+    pub(crate) drain_lasts: Duration,
+    /// Whether another node has drained it.
+    pub(crate) is_drained: bool,
 }
 
 /// What this node has to say of itself, and what the others last said.
@@ -53,7 +57,8 @@ pub(crate) struct Peers {
     /// How much of the audit trail this node has.
     pub(crate) trail: Arc<CopyReport>,
     pub(crate) drain: Mutex<OwnDrain>,
-    name: NodeName,
+    /// Until then, another node's drain of this process counts.
+    drained_until: Mutex<Instant>,
     run: u64,
     services: Mutex<BTreeMap<NodeName, (Instant, Service)>>,
 }
@@ -69,7 +74,7 @@ impl Peers {
             waiting: AtomicBool::new(false),
             trail: Arc::default(),
             drain: Mutex::default(),
-            name,
+            drained_until: Mutex::new(Instant::now()),
             run: rand::random(),
             services: Mutex::default(),
         }
@@ -78,6 +83,7 @@ impl Peers {
     /// What this node is doing, whose `grantor` that is.
     pub(crate) fn own_service(&self, grantor: &Grantor, now: Moment) -> Service {
         let LinkCount { caches, linked } = grantor.link_count(now);
+        let mut drain = self.drain.lock();
         Service {
             granting: grantor.is_granting(),
             vouching: grantor.is_vouching(now),
@@ -87,20 +93,23 @@ impl Peers {
             linked,
             trail: self.trail.get(),
             run: self.run,
-            drained: self.drain.lock().current(now, |it, since| self.has_run(it, since)),
+            drained: drain.current(now, |it| self.has_restarted(it)),
+            drain_lasts: drain.lasts(now),
+            is_drained: *self.drained_until.lock() > Instant::now(),
         }
     }
 
-    /// A peer's silence is noticed while it lasts, since every heartbeat asks.
-    fn has_run(&self, Drained { node, run }: Drained, since: Moment) -> bool {
-        if node == self.name {
-            return !self.pauses.since(since);
-        }
-        self.service_of(&node).is_some_and(|it| it.run == run)
+    /// Silence shows nothing, since the same process may come back.
+    fn has_restarted(&self, Drained { node, run }: Drained) -> bool {
+        self.service_of(&node).is_some_and(|it| it.run != run)
     }
 
     /// Notes what `peer` has just said that it is doing.
     pub(crate) fn hear(&self, peer: NodeName, service: Service) {
+        if service.drained.is_some_and(|it| it.run == self.run) {
+            let mut until = self.drained_until.lock();
+            *until = (Instant::now() + service.drain_lasts).max(*until);
+        }
         self.services.lock().insert(peer, (Instant::now(), service));
     }
 

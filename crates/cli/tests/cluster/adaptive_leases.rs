@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use inforce_api::Drain;
 use inforce_faults::{Flow, ProcessFault};
 use inforce_local::Config;
 use inforce_protocol::MAX_LEASE;
@@ -78,8 +79,14 @@ async fn refusals_as_each_node_fails(fault: ProcessFault) -> usize {
             fault.heal(node).unwrap();
             cluster.wait_for_node(index).await.unwrap();
             // As in a rolling restart, the caches must be back with this node before the next goes.
-            let next = &cluster.nodes()[(index + 1) % 3].name;
-            cluster.inforce(&format!("drain {next}")).run().await.succeeded();
+            let next = cluster.nodes()[(index + 1) % 3].address.name;
+            // One that was only frozen still counts as drained, which is the last thing a drain waits for.
+            eventually("the next node can be spared", async || {
+                let progress = cluster.client.drain(&Drain { node: next, force: false }).await;
+                progress.is_ok_and(|it| it.waiting_for.is_none_or(|it| it.contains("been drained")))
+            })
+            .await;
+            cluster.inforce(&format!("drain {next} --force")).run().await.succeeded();
         }
     });
     refused.await

@@ -154,6 +154,36 @@ async fn of_two_drains_one_waits_until_the_other_node_has_restarted() {
 }
 
 #[tokio::test]
+async fn a_drain_outlasts_a_stall_of_its_node_and_a_restart_of_the_node_that_drove_it() {
+    let cluster = Cluster::start(0).await;
+    let nodes = cluster.nodes();
+    let drain = async |node: usize| {
+        let drain = Drain { node: nodes[node].address.name, force: false };
+        let progress = cluster.client.only(0).drain(&drain).await;
+        progress.map_or_else(|error| Some(error.to_string()), |it| it.waiting_for)
+    };
+    let waits_for_the_first = async || {
+        drain(2).await.expect("two nodes are drained at once").contains("which has been drained")
+    };
+    eventually("the first is done", async || drain(1).await.is_none()).await;
+    nodes[1].freeze();
+    sleep(Duration::from_millis(1_500)).await;
+    nodes[1].thaw();
+    eventually("the second waits after a stall", waits_for_the_first).await;
+    // The drained node can give this reason only while it hears the driver.
+    let second = Drain { node: nodes[2].address.name, force: false };
+    eventually("the drained node has heard", async || {
+        let lack = cluster.client.only(1).drain(&second).await.ok().and_then(|it| it.waiting_for);
+        lack.is_some_and(|it| it.contains("which has been drained"))
+    })
+    .await;
+    nodes[0].restart().unwrap();
+    eventually("the second waits after a restart", waits_for_the_first).await;
+    nodes[1].restart().unwrap();
+    eventually("the second is done", async || drain(2).await.is_none()).await;
+}
+
+#[tokio::test]
 async fn a_leader_that_is_frozen_or_cut_off_is_replaced_and_comes_back_as_a_follower() {
     let cluster = Cluster::start_with(|config| {
         config.servers = 2;

@@ -1,5 +1,5 @@
 //! Keeps two nodes from being drained at once. A node that drains one tells its peers so, until that
-//! one has been down.
+//! one has restarted. The drained node says so too, in case the other restarts first.
 //!
 //! It says so before it reports success, and then listens for a while. So of two drains that begin
 //! together, at least one hears of the other, and gives way. No answer to a check depends on this.
@@ -36,14 +36,19 @@ struct Claim {
 }
 
 impl OwnDrain {
-    /// What to tell the peers. `has_run` says whether a process has been up ever since a moment.
+    /// What to tell the peers. `is_gone` says whether a process has ended.
     pub(crate) fn current(
         &mut self,
         now: Moment,
-        has_run: impl FnOnce(Drained, Moment) -> bool,
+        is_gone: impl FnOnce(Drained) -> bool,
     ) -> Option<Drained> {
-        self.0.take_if(|it| now - it.since > KEPT || !has_run(it.drained, it.since));
+        self.0.take_if(|it| now - it.since > KEPT || is_gone(it.drained));
         self.0.map(|it| it.drained)
+    }
+
+    /// How much longer the drain counts, or zero if no operator has been told of its success.
+    pub(crate) fn lasts(&self, now: Moment) -> Duration {
+        self.0.filter(|it| it.is_final).map_or(Duration::ZERO, |it| (it.since + KEPT).since(now))
     }
 
     /// Nothing stands in the way of this drain. Returns whether a rival would have been heard by `now`.
@@ -68,7 +73,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_claim_gives_way_until_it_is_won_and_then_lasts_until_its_node_has_been_down() {
+    fn a_claim_gives_way_until_it_is_won_and_then_lasts_until_its_node_has_restarted() {
         let [one, other] = [1, 2].map(|it| Drained { node: it.into(), run: 7 });
         let later = Moment::ZERO + HEARD_WITHIN;
         let mut own = OwnDrain::default();
@@ -76,8 +81,8 @@ mod tests {
         own.give_way(other.node);
         assert!(!own.claim(one, Moment::ZERO) && !own.claim(other, later) && own.claim(one, later));
         own.give_way(one.node);
-        assert_eq!(own.current(later + KEPT, |_, _| true), Some(one));
-        assert_eq!(OwnDrain(own.0).current(later + 2 * KEPT, |_, _| true), None);
-        assert_eq!(own.current(later, |_, _| false), None);
+        assert_eq!(own.current(later + KEPT, |_| false), Some(one));
+        assert_eq!(OwnDrain(own.0).current(later + 2 * KEPT, |_| false), None);
+        assert_eq!(own.current(later, |_| true), None);
     }
 }

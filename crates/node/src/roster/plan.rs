@@ -101,8 +101,9 @@ impl View {
     fn other_drain(&self, node: NodeName) -> Option<String> {
         let still_runs =
             |it: &Drained| self.services.get(&it.node).is_some_and(|now| now.run == it.run);
-        let mut drained = self.services.values().filter_map(|it| it.drained).filter(still_runs);
-        let Drained { node: other, .. } = drained.find(|it| it.node != node)?;
+        let drained = self.services.values().filter_map(|it| it.drained).filter(still_runs);
+        let say_so = self.services.iter().filter(|(_, it)| it.is_drained).map(|(&name, _)| name);
+        let other = drained.map(|it| it.node).chain(say_so).find(|it| *it != node)?;
         Some(format!("{other}, which has been drained, to restart"))
     }
 
@@ -201,6 +202,8 @@ mod tests {
         trail: TrailCopy::Whole,
         run: 0,
         drained: None,
+        drain_lasts: std::time::Duration::ZERO,
+        is_drained: false,
     };
 
     fn node(number: u64) -> NodeAddress {
