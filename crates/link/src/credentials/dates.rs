@@ -27,7 +27,7 @@ impl ClusterTime {
         self.0.store(unix_ms, Ordering::Relaxed);
     }
 
-    fn get(&self) -> UnixTime {
+    pub(super) fn get(&self) -> UnixTime {
         UnixTime::since_unix_epoch(Duration::from_millis(self.0.load(Ordering::Relaxed)))
     }
 }
@@ -249,6 +249,27 @@ mod tests {
         behind.note_time(day(1_200).unix_timestamp().unsigned_abs() * 1_000);
         assert_eq!(links(&behind, &world.node([900, 1_100])).await, [false; 2], "by the cluster");
         assert_eq!(links(&behind, &world.node([900, 1_300])).await, [true; 2]);
+    }
+
+    #[test]
+    fn a_founding_record_is_not_believed_once_its_signer_or_their_issuer_has_expired() {
+        use inforce_protocol::{FoundingRecord, Origin};
+        let world = World::new();
+        let judge = world.node([-9, 9]);
+        let record = FoundingRecord { history: Origin(2), replaces: vec![Origin(1)] };
+        let believes =
+            |signer: Credentials| judge.believes(&signer.sign_record(record.clone()).unwrap());
+        for (days, is_believed) in [([-9, 1], true), ([5, 9], true), ([-9, -1], false)] {
+            assert_eq!(believes(world.node(days)), is_believed, "{days:?}");
+            let (issuer, above) = world.intermediate(days);
+            assert_eq!(
+                believes(world.node_under(&issuer, [-9, 9], &above)),
+                is_believed,
+                "{days:?}"
+            );
+        }
+        judge.note_time(day(2).unix_timestamp().unsigned_abs() * 1_000);
+        assert!(!believes(world.node([-9, 1])), "by the cluster's time");
     }
 
     /// A clock that is far ahead shows just this. So does a machine that has been off for years, to

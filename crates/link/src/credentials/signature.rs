@@ -146,9 +146,23 @@ impl Credentials {
     }
 
     /// Whether a node of this member's authority has signed the record, with a certificate that
-    /// neither the log nor a revocation list has revoked.
+    /// has not expired, and that neither the log nor a revocation list has revoked.
     pub fn believes(&self, signed: &SignedRecord) -> bool {
-        self.check(signed).is_ok_and(|it| !ids(&it.certificates()).any(|id| self.is_revoked(id)))
+        self.check(signed).is_ok_and(|signature| {
+            let chain = signature.certificates();
+            !self.has_expired(&chain) && !ids(&chain).any(|id| self.is_revoked(id))
+        })
+    }
+
+    /// Nobody guards an expired key, and each node signs its record anew when it renews.
+    fn has_expired(&self, chain: &[CertificateDer<'_>]) -> bool {
+        let now = UnixTime::now().max(self.0.cluster_time.get());
+        let mut parsed = chain.iter().filter_map(|der| EndEntityCert::try_from(der).ok());
+        parsed.any(|it| {
+            let dated =
+                it.verify_for_usage(&[], &[], &[], now, KeyUsage::server_auth(), None, None);
+            matches!(dated, Err(webpki::Error::CertExpired { .. }))
+        })
     }
 
     /// Whether the record was signed under an authority that this member does not trust.
