@@ -22,11 +22,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-pub use inforce_cache::Site;
 use inforce_cache::{CacheError, Layout, MachineClock, RunningCache};
+pub use inforce_cache::{Progress, Site};
 use inforce_http::{Endpoint, ListenError, Listener, Secret, TlsFiles};
 use inforce_link::Dialer;
 use inforce_protocol::{ClockSetting, LeaseLength, NodeAddress};
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use crate::api::Api;
@@ -86,8 +87,13 @@ pub enum Error {
 }
 
 /// Runs an agent until `stop` resolves, and then gives up its leases so that it delays no write.
-/// The process should end after that, since the decision log stays open.
-pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), Error> {
+/// The process should end after that, since the decision log stays open. `started` is given the
+/// cache's progress.
+pub async fn run(
+    config: Config,
+    started: impl FnOnce(watch::Receiver<Progress>),
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
     let Config { dialer, nodes, site, lease, clock, cache: place, data, share, http } = config;
     let port = http.map(Http::open).transpose()?;
     if port.is_none() {
@@ -105,6 +111,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
     let trust = clock.trust();
     let config = inforce_cache::Config { dialer, nodes, site, lease, clock, layout, data, share };
     let cache = RunningCache::start(config)?;
+    started(cache.progress());
     tracing::info!(cache = %place.display(), clock = trust.as_str(), "the agent has started");
     let serve = async {
         let may_hold = credentials.may_hold();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use inforce_protocol::{ClockTrust, FoundingRecord, Position, RelayId};
+use inforce_protocol::{ClockTrust, FoundingRecord, NodeAddress, Position, RelayId};
 use tokio::runtime::Builder;
 use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
@@ -37,6 +37,8 @@ pub enum CacheError {
 pub struct Progress {
     /// The founding record of the history that it has loaded last.
     pub record: Option<FoundingRecord>,
+    /// The nodes that its log names, and its other seeds.
+    pub nodes: Vec<NodeAddress>,
     /// The position that workers can see.
     pub position: Position,
     /// The relay that its leases and the log come from.

@@ -1,13 +1,16 @@
 //! `inforce agent`: one server's cache.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use inforce_agent::{Config, Http};
+use inforce_agent::{Config, Http, Progress};
+use inforce_enrol::Server;
 use inforce_http::{Endpoint, Secret};
 use inforce_link::Dialer;
 use inforce_protocol::LeaseLength;
+use tokio::sync::watch;
 
 use super::cert::enrolment::Nodes;
 use crate::https::Https;
@@ -78,9 +81,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let nodes = server.nodes.clone();
     let routes = server.routes.clone();
     let account = args.account;
-    tokio::spawn(
-        async move { inforce_enrol::keep_renewed(&server, || account.certify(&server)).await },
-    );
+    let renew = |progress| drop(tokio::spawn(keep_renewed(server, account, progress)));
     let stop = told_to_stop()?;
     let dialer = Dialer::new(member.credentials()?, routes);
     let token = args.http_token_file.as_deref().map(Secret::load).transpose()?;
@@ -99,5 +100,19 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let site = args.site.site();
     let config =
         Config { dialer, nodes, site, lease, clock: member.clock, cache, data, share, http };
-    Ok(inforce_agent::run(config, stop).await?)
+    Ok(inforce_agent::run(config, renew, stop).await?)
+}
+
+/// Renews at the nodes that the cache knows of, since all that the flags name may have been replaced.
+async fn keep_renewed(
+    server: Server,
+    account: ServiceAccount,
+    progress: watch::Receiver<Progress>,
+) -> Infallible {
+    let renew = || async {
+        let known = progress.borrow().nodes.clone();
+        let nodes = if known.is_empty() { server.nodes.clone() } else { known };
+        account.certify(&Server { nodes, ..server.clone() }).await
+    };
+    inforce_enrol::keep_renewed(&server, renew).await
 }

@@ -290,6 +290,34 @@ async fn renewals_refuse_nothing_while_certificates_expire_and_nodes_restart() {
     cluster.enrol("server-1", "first", 0).await.ended(1, "Expired");
 }
 
+#[tokio::test]
+async fn a_server_renews_at_the_nodes_that_the_log_names_once_its_seeds_have_gone() {
+    let lifetime = "--certificate-lifetime=30s".to_owned();
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 0;
+        config.node_args = vec![lifetime];
+    })
+    .await;
+    let [seed, others @ ..] = cluster.nodes() else { unreachable!() };
+    let server = cluster.add_enrolled_server().await;
+    server.kill();
+    server.edit_argv(|argv| {
+        for node in others {
+            let is_its = |pair: &[String]| pair[0] == "--node" && pair[1].starts_with(&node.name);
+            let flag = argv.windows(2).position(is_its).unwrap();
+            argv.drain(flag..flag + 2);
+        }
+    });
+    cluster.enrol_anew(&server).await;
+    seed.kill();
+    // The seed may have signed the first.
+    for _ in 0..2 {
+        let certificate = || fs::read(server.tls.join("cert.pem")).unwrap();
+        let before = certificate();
+        crate::harness::eventually("it has renewed", async || certificate() != before).await;
+    }
+}
+
 /// Fills `dir` with what a thief can sign with the issuer in `home`: a certificate for any `names`.
 fn forge(home: &Path, names: &[&str], dir: &Path) {
     let [issuer, issuer_key] =
