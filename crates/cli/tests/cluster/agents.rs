@@ -13,27 +13,33 @@ use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
 use crate::harness::{
-    Cluster, LEASE, Worker, assert_counted, eventually, final_log, lease_if_fixed,
-    leases_are_fixed, logged, reader,
+    Cluster, LEASE, Worker, eventually, final_log, lease_if_fixed, leases_are_fixed, logged,
+    reader, with_exact_counts,
 };
 use crate::in_force::SLACK;
 
 #[tokio::test]
 async fn a_stopping_agent_gives_up_its_leases() {
-    let cluster = Cluster::start_with_lease(2, lease_if_fixed(MAX_LEASE)).await;
-    let mut worker = cluster.worker(0);
-    let ana = reader("ana");
-    cluster.write([ana.clone().grant()]).await;
-    assert_eq!(worker.check(&ana).await, Allow);
+    with_exact_counts(async |counts| {
+        let cluster = Cluster::start_with_lease(2, lease_if_fixed(MAX_LEASE)).await;
+        let mut worker = cluster.worker(0);
+        let ana = reader("ana");
+        cluster.write([ana.clone().grant()]).await;
+        assert_eq!(worker.check(&ana).await, Allow);
 
-    let stopping = Instant::now();
-    assert!(cluster.server(0).stop().await.unwrap().success());
-    let hasty = Cache::open(&cluster.server(0).cache).with_grace(Duration::ZERO);
-    assert_eq!(hasty.check("ana", "read", "ward/4"), Err(Refusal::Lapsed(Reason::Closed).into()));
-    let reply = cluster.write([ana.clone().revoke()]).await;
-    assert_counted(&reply, 1, 0);
-    assert!(stopping.elapsed() < MAX_LEASE / 2, "the write waited for a lease to run out");
-    assert_eq!(worker.check(&ana).await, Refused);
+        let stopping = Instant::now();
+        assert!(cluster.server(0).stop().await.unwrap().success());
+        let hasty = Cache::open(&cluster.server(0).cache).with_grace(Duration::ZERO);
+        assert_eq!(
+            hasty.check("ana", "read", "ward/4"),
+            Err(Refusal::Lapsed(Reason::Closed).into())
+        );
+        let reply = cluster.write([ana.clone().revoke()]).await;
+        counts.expect(&reply, 1, 0);
+        assert!(stopping.elapsed() < MAX_LEASE / 2, "the write waited for a lease to run out");
+        assert_eq!(worker.check(&ana).await, Refused);
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -213,51 +219,60 @@ async fn a_server_that_is_cut_off_in_either_direction_is_never_stale() {
 
 #[tokio::test]
 async fn a_private_cache_keeps_the_same_promise_with_leases_of_its_own() {
-    let cluster = Cluster::start(0).await;
-    let server = cluster.plan_server(&cluster.config().server).unwrap();
-    let ana = reader("ana");
-    let [mut paused, mut other] = [(); 2].map(|()| Worker::private(&cluster, &server));
-    assert_eq!((paused.check_waiting(&ana).await, other.check_waiting(&ana).await), (Deny, Deny));
-    assert_counted(&cluster.write([ana.clone().grant()]).await, 2, 0);
-    assert_eq!((paused.check(&ana).await, other.check(&ana).await), (Allow, Allow));
+    with_exact_counts(async |counts| {
+        let cluster = Cluster::start(0).await;
+        let server = cluster.plan_server(&cluster.config().server).unwrap();
+        let ana = reader("ana");
+        let [mut paused, mut other] = [(); 2].map(|()| Worker::private(&cluster, &server));
+        assert_eq!(
+            (paused.check_waiting(&ana).await, other.check_waiting(&ana).await),
+            (Deny, Deny)
+        );
+        counts.expect(&cluster.write([ana.clone().grant()]).await, 2, 0);
+        assert_eq!((paused.check(&ana).await, other.check(&ana).await), (Allow, Allow));
 
-    paused.signal(Signal::STOP);
-    cluster.write([ana.clone().revoke()]).await;
-    assert_eq!(other.check(&ana).await, Deny);
-    paused.signal(Signal::CONT);
-    let thawed = std::time::Instant::now();
-    assert_ne!(paused.check(&ana).await, Allow);
-    assert_eq!(paused.check_waiting(&ana).await, Deny);
+        paused.signal(Signal::STOP);
+        cluster.write([ana.clone().revoke()]).await;
+        assert_eq!(other.check(&ana).await, Deny);
+        paused.signal(Signal::CONT);
+        let thawed = std::time::Instant::now();
+        assert_ne!(paused.check(&ana).await, Allow);
+        assert_eq!(paused.check_waiting(&ana).await, Deny);
 
-    // A cache that has just woken can lapse once more, and a write then passes it by.
-    let counts_both = async || cluster.write([ana.clone().revoke()]).await.caches == 2;
-    let has_recovered = async || {
-        let at_first = counts_both().await;
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        at_first && counts_both().await
-    };
-    eventually("writes wait for both caches again", has_recovered).await;
-    assert!(thawed.elapsed() < Duration::from_secs(5), "promise 18");
-    assert_eq!(paused.check(&ana).await, Deny);
+        // A cache that has just woken can lapse once more, and a write then passes it by.
+        let counts_both = async || cluster.write([ana.clone().revoke()]).await.caches == 2;
+        let has_recovered = async || {
+            let at_first = counts_both().await;
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            at_first && counts_both().await
+        };
+        eventually("writes wait for both caches again", has_recovered).await;
+        assert!(thawed.elapsed() < Duration::from_secs(5), "promise 18");
+        assert_eq!(paused.check(&ana).await, Deny);
 
-    other.finish().await;
-    assert_counted(&cluster.write([ana.grant()]).await, 1, 0);
+        other.finish().await;
+        counts.expect(&cluster.write([ana.grant()]).await, 1, 0);
+    })
+    .await;
 }
 
 #[tokio::test]
 async fn a_server_that_returns_with_an_empty_disk_stops_counting_as_fenced() {
-    let cluster = Cluster::start(2).await;
-    let rebuilt = cluster.server(0);
-    rebuilt.kill();
-    std::fs::remove_dir_all(&rebuilt.data).unwrap();
-    std::fs::remove_file(&rebuilt.cache).unwrap();
-    assert_counted(&cluster.write([reader("ana").grant()]).await, 1, 1);
-    rebuilt.start().unwrap();
-    let counts_each_server_once = async || {
-        let reply = cluster.write([reader("ana").grant()]).await;
-        (reply.caches, reply.fenced) == (2, 0)
-    };
-    eventually("the dead agent is no longer counted", counts_each_server_once).await;
+    with_exact_counts(async |counts| {
+        let cluster = Cluster::start(2).await;
+        let rebuilt = cluster.server(0);
+        rebuilt.kill();
+        std::fs::remove_dir_all(&rebuilt.data).unwrap();
+        std::fs::remove_file(&rebuilt.cache).unwrap();
+        counts.expect(&cluster.write([reader("ana").grant()]).await, 1, 1);
+        rebuilt.start().unwrap();
+        let counts_each_server_once = async || {
+            let reply = cluster.write([reader("ana").grant()]).await;
+            (reply.caches, reply.fenced) == (2, 0)
+        };
+        eventually("the dead agent is no longer counted", counts_each_server_once).await;
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
 use crate::harness::{
-    Cluster, LEASE, Worker, assert_counted, eventually, leases_are_fixed, logged, reader,
+    Cluster, LEASE, Worker, eventually, leases_are_fixed, logged, reader, with_exact_counts,
 };
 
 /// For the commit, the vouches and the scheduler, on top of a lease.
@@ -29,35 +29,42 @@ async fn every_worker_sees_a_change_on_its_first_check_after_the_acknowledgement
             (ana.clone().revoke(), Deny)
         };
         let request = inforce_api::WriteRequest::new(vec![change]);
-        let reply = cluster.client.only(round % 3).write(&request).await.unwrap();
-        let answers = join_all(workers.iter_mut().map(|worker| worker.check(&ana))).await;
-        assert_eq!(answers, [expected; 12], "in round {round}");
-        assert_counted(&reply, 4, 0);
-        have_fenced += reply.fenced.min(1);
+        with_exact_counts(async |counts| {
+            let reply = cluster.client.only(round % 3).write(&request).await.unwrap();
+            let answers = join_all(workers.iter_mut().map(|worker| worker.check(&ana))).await;
+            assert_eq!(answers, [expected; 12], "in round {round}");
+            counts.expect(&reply, 4, 0);
+            have_fenced += reply.fenced.min(1);
+        })
+        .await;
     }
     assert!(have_fenced < 15, "{have_fenced} of 150 writes fenced a healthy server");
 }
 
 #[tokio::test]
 async fn a_frozen_server_delays_one_write_by_at_most_its_lease_and_then_refuses() {
-    let cluster = Cluster::start(3).await;
-    let mut frozen = cluster.worker(0);
-    let mut healthy = cluster.worker(1);
-    let ana = reader("ana");
-    assert_counted(&cluster.write([ana.clone().grant()]).await, 3, 0);
-    assert_eq!((frozen.check(&ana).await, healthy.check(&ana).await), (Allow, Allow));
+    with_exact_counts(async |counts| {
+        let cluster = Cluster::start(3).await;
+        let mut frozen = cluster.worker(0);
+        let mut healthy = cluster.worker(1);
+        let ana = reader("ana");
+        counts.expect(&cluster.write([ana.clone().grant()]).await, 3, 0);
+        assert_eq!((frozen.check(&ana).await, healthy.check(&ana).await), (Allow, Allow));
 
-    cluster.server(0).freeze();
-    let lease = if leases_are_fixed() { LEASE } else { cluster.longest_lease("server-1").await };
-    let sent = Instant::now();
-    let reply = cluster.write([ana.clone().revoke()]).await;
-    assert!(sent.elapsed() < lease + SLACK, "waited {:?}", sent.elapsed());
-    assert_eq!((frozen.check(&ana).await, healthy.check(&ana).await), (Refused, Deny));
-    assert_counted(&reply, 2, 1);
+        cluster.server(0).freeze();
+        let lease =
+            if leases_are_fixed() { LEASE } else { cluster.longest_lease("server-1").await };
+        let sent = Instant::now();
+        let reply = cluster.write([ana.clone().revoke()]).await;
+        assert!(sent.elapsed() < lease + SLACK, "waited {:?}", sent.elapsed());
+        assert_eq!((frozen.check(&ana).await, healthy.check(&ana).await), (Refused, Deny));
+        counts.expect(&reply, 2, 1);
 
-    cluster.server(0).thaw();
-    assert_ne!(frozen.check(&ana).await, Allow);
-    assert_eq!(frozen.check_waiting(&ana).await, Deny);
+        cluster.server(0).thaw();
+        assert_ne!(frozen.check(&ana).await, Allow);
+        assert_eq!(frozen.check_waiting(&ana).await, Deny);
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, Worker, assert_counted, eventually, reader, reply};
+use crate::harness::{Cluster, Worker, eventually, reader, reply, with_exact_counts};
 
 /// Names as long as the largest request has room for, each of them new.
 fn bulky(row: usize) -> Grant {
@@ -42,32 +42,35 @@ async fn an_export_that_is_not_read_is_cut_off_once_it_keeps_too_much_alive() {
 
 #[tokio::test]
 async fn the_largest_request_causes_no_election_and_no_refusal_and_is_seen_whole() {
-    let cluster = Cluster::start(2).await;
-    let request = WriteRequest::new((0..MAX_CHANGES).map(|row| bulky(row).grant()).collect());
-    assert!(serde_json::to_vec(&request).unwrap().len() > MAX_REQUEST_BYTES * 9 / 10);
-    let term = cluster.client.status().await.unwrap().term;
+    with_exact_counts(async |counts| {
+        let cluster = Cluster::start(2).await;
+        let request = WriteRequest::new((0..MAX_CHANGES).map(|row| bulky(row).grant()).collect());
+        assert!(serde_json::to_vec(&request).unwrap().len() > MAX_REQUEST_BYTES * 9 / 10);
+        let term = cluster.client.status().await.unwrap().term;
 
-    let done = Cell::new(false);
-    let watch = async |server| {
-        let mut worker = cluster.worker(server);
-        while !done.get() {
-            let first = worker.check(&bulky(0)).await;
-            let last = worker.check(&bulky(MAX_CHANGES - 1)).await;
-            let whole = matches!((first, last), (Deny, Deny | Allow) | (Allow, Allow));
-            assert!(whole, "{first:?}, then {last:?}");
-            sleep(Duration::from_millis(1)).await;
+        let done = Cell::new(false);
+        let watch = async |server| {
+            let mut worker = cluster.worker(server);
+            while !done.get() {
+                let first = worker.check(&bulky(0)).await;
+                let last = worker.check(&bulky(MAX_CHANGES - 1)).await;
+                let whole = matches!((first, last), (Deny, Deny | Allow) | (Allow, Allow));
+                assert!(whole, "{first:?}, then {last:?}");
+                sleep(Duration::from_millis(1)).await;
+            }
+            assert_eq!(worker.check(&bulky(MAX_CHANGES / 2)).await, Allow);
+        };
+        let write = async {
+            let reply = cluster.client.write(&request).await.unwrap();
+            done.set(true);
+            counts.expect(&reply, 2, 0);
+        };
+        tokio::join!(watch(0), watch(1), write);
+        for node in 0..3 {
+            assert_eq!(cluster.client.only(node).status().await.unwrap().term, term);
         }
-        assert_eq!(worker.check(&bulky(MAX_CHANGES / 2)).await, Allow);
-    };
-    let write = async {
-        let reply = cluster.client.write(&request).await.unwrap();
-        done.set(true);
-        assert_counted(&reply, 2, 0);
-    };
-    tokio::join!(watch(0), watch(1), write);
-    for node in 0..3 {
-        assert_eq!(cluster.client.only(node).status().await.unwrap().term, term);
-    }
+    })
+    .await;
 }
 
 /// A file system of 1 MB, which lasts as long as the process. It is mounted in namespaces of its

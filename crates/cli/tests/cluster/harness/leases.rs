@@ -2,6 +2,7 @@
 //!
 //! Leases are adaptive unless the environment has `INFORCE_TEST_LEASES=fixed`.
 
+use std::cell::Cell;
 use std::env;
 use std::time::Duration;
 
@@ -25,12 +26,32 @@ pub(crate) fn lease_if_fixed(length: Duration) -> Option<LeaseLength> {
     leases_are_fixed().then(|| length.try_into().unwrap())
 }
 
-/// Asserts that a write counted each cache once: so many that are `healthy`, and so many that have
-/// `failed`. An adaptive lease is so short that a busy machine may have fenced a healthy one too.
-#[track_caller]
-pub(crate) fn assert_counted(reply: &WriteReply, healthy: u32, failed: u32) {
-    let stalled = if leases_are_fixed() { 0 } else { healthy.saturating_sub(reply.caches) };
-    assert_eq!((reply.caches, reply.fenced), (healthy - stalled, failed + stalled));
+/// The writes of one play of a scene that have fenced a healthy cache.
+#[derive(Default)]
+pub(crate) struct Counts(Cell<u32>);
+
+impl Counts {
+    /// Expects a write to have counted so many caches that are `healthy`, and so many that have `failed`.
+    #[track_caller]
+    pub(crate) fn expect(&self, reply: &WriteReply, healthy: u32, failed: u32) {
+        let stalled = if leases_are_fixed() { 0 } else { healthy.saturating_sub(reply.caches) };
+        assert_eq!((reply.caches, reply.fenced), (healthy - stalled, failed + stalled));
+        self.0.set(self.0.get() + stalled.min(1));
+    }
+}
+
+/// Demands exact counts of a scene. An adaptive lease is so short that a busy machine may fence a
+/// healthy cache, so it gets up to 3 plays. Whatever else it asserts must hold in each.
+pub(crate) async fn with_exact_counts(mut scene: impl AsyncFnMut(&Counts)) {
+    for _ in 0..3 {
+        let counts = Counts::default();
+        scene(&counts).await;
+        if counts.0.get() == 0 {
+            return;
+        }
+        println!("a write fenced a healthy cache");
+    }
+    panic!("a write fenced a healthy cache in each of 3 plays");
 }
 
 /// The flag that gives a command's caches this run's leases.
