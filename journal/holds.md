@@ -11,7 +11,7 @@
 | A tally for each cache | sums inside reports and vouches | A cache that moves, or is heard through two relays, would be counted twice. |
 | Rolls of the caches with holds, and a cover before the first hold | counting every fenced server as unheard | In a large fleet some server is always silent, so no receipt would ever be clean. |
 | One stream for a process | a stream for each hold | 10,000 holds would need 40,000 heartbeats a second. |
-| Filing a hold under the stretches of keys that its answer read | filing it under ids | Every write to a large group would check all its members' holds again. A staged request still does. |
+| Filing a hold under the stretches of keys that its answer read | filing it under ids | Every write to a large group would check all its members' holds again. |
 | Keeping entries apart only while some cache has holds | always keeping them apart | A fleet without holds goes on applying joined ranges. |
 | Permission in the server's certificate | a setting in the log | A relay can decide from the link alone. |
 

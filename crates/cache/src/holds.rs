@@ -20,6 +20,7 @@ use inforce_protocol::{Blame, GRACE_PERIOD, HOLDS_CURRENT_FOR, Moment, Position}
 
 pub use self::desk::{Desk, HoldError, HoldTerms, Revocation, RevokeReason, Taken};
 use self::desk::{Request, Taking};
+use self::sift::Loan;
 pub(crate) use self::sift::Sifting;
 use crate::inbox::Door;
 
@@ -66,6 +67,8 @@ pub(crate) struct Holds {
     watchlist: Option<Box<Watchlist>>,
     /// The holds that have ended, and may still be on that.
     ended: Vec<u64>,
+    /// The writes that have been told to wait for that delta's checks.
+    checking: Vec<Blame>,
     position: Position,
     covered_until: Moment,
     has_lapsed: bool,
@@ -88,6 +91,7 @@ impl Holds {
             waiting: VecDeque::new(),
             watchlist: Some(Box::default()),
             ended: Vec::new(),
+            checking: Vec::new(),
             position: Position::ZERO,
             covered_until: Moment::ZERO,
             has_lapsed: false,
@@ -107,6 +111,11 @@ impl Holds {
                 Request::End(ids, reply) => {
                     let ended = ids.into_iter().filter(|&id| self.end(id, replica)).count();
                     reply.send(ended).ok();
+                }
+                Request::Checking(blame) if blame.upto <= replica.head().history.position() => {}
+                Request::Checking(blame) => {
+                    self.checking.push(blame);
+                    replica.count_hold(boottime(), blame, Closing::Checking);
                 }
                 Request::Abandon(stream) => {
                     let own = self.by_stream.range((stream, 0)..=(stream, u64::MAX));
@@ -145,8 +154,9 @@ impl Holds {
 
     /// The watchlist, if a delta must be [sifted](Sifting) through it.
     #[inline]
-    pub(crate) fn lend_watchlist(&mut self) -> Option<Box<Watchlist>> {
-        self.watchlist.take_if(|watchlist| self.is_active && !watchlist.is_empty())
+    pub(crate) fn lend_watchlist(&mut self) -> Option<Loan> {
+        let watchlist = self.watchlist.take_if(|it| self.is_active && !it.is_empty())?;
+        Some(Loan { watchlist, desk: self.desk.clone() })
     }
 
     /// L3: takes the watchlist back, and revokes what has fallen, before the replica reports.
@@ -154,6 +164,7 @@ impl Holds {
         let (watchlist, fallen) = sifting.finish();
         self.watchlist = Some(watchlist);
         let now = boottime();
+        self.checking.drain(..).for_each(|blame| replica.count_hold(now, blame, Closing::Checked));
         for (id, blame, reason) in fallen {
             // The write waits for an abandoned hold only as long as for any other.
             if let Some(hold) = self.holds.get_mut(&id)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use inforce_index::relate::Unanswerable;
 use inforce_index::{Asks, boottime};
-use inforce_protocol::{HOLDS_CURRENT_FOR, Moment, Position};
+use inforce_protocol::{Blame, HOLDS_CURRENT_FOR, Moment, Position};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::inbox::Door;
@@ -94,6 +94,7 @@ pub(super) enum Request {
     Take(Taking),
     End(Vec<u64>, oneshot::Sender<usize>),
     Abandon(u64),
+    Checking(Blame),
 }
 
 #[derive(Default)]
@@ -164,7 +165,7 @@ impl Desk {
         self.0.queue.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn leave(&self, request: Request) {
+    pub(super) fn leave(&self, request: Request) {
         if let Some((door, requests)) = &mut *self.queue() {
             requests.push(request);
             if requests.len() == 1 {

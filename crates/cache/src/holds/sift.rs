@@ -8,7 +8,8 @@ use inforce_index::relate::Stop;
 use inforce_index::{Watchlist, WriteError, Writer};
 use inforce_protocol::{Blame, Position, Sections};
 
-use super::RevokeReason;
+use super::desk::Request;
+use super::{Desk, RevokeReason};
 
 /// Holds of this weight are checked in about a millisecond.
 const QUICK_WEIGHT: usize = 4_000;
@@ -19,9 +20,16 @@ const MOST_WEIGHT: usize = 2 * super::MAX_WEIGHT;
 
 type Fallen = (u64, Blame, RevokeReason);
 
+/// What a [`Sifting`] needs of a cache's holds.
+pub(crate) struct Loan {
+    pub(super) watchlist: Box<Watchlist>,
+    pub(super) desk: Desk,
+}
+
 /// A range that is being applied.
 pub(crate) struct Sifting {
     watchlist: Box<Watchlist>,
+    desk: Desk,
     /// What is left of it.
     delta: Bytes,
     sections: Sections,
@@ -33,12 +41,21 @@ pub(crate) struct Sifting {
 
 impl Sifting {
     pub(crate) fn new(
-        watchlist: Box<Watchlist>,
+        Loan { watchlist, desk }: Loan,
         delta: Bytes,
         sections: Sections,
         end: Position,
     ) -> Self {
-        Self { watchlist, delta, sections, next_section: 0, end, spent: 0, fallen: Vec::new() }
+        Self {
+            watchlist,
+            desk,
+            delta,
+            sections,
+            next_section: 0,
+            end,
+            spent: 0,
+            fallen: Vec::new(),
+        }
     }
 
     /// Does as much as takes only a moment, and says whether that was all.
@@ -78,6 +95,10 @@ impl Sifting {
             if self.spent + cost > weight {
                 return Ok(false);
             }
+            // The cache may be fenced out meanwhile, and the write must wait all the same.
+            if self.spent + cost > QUICK_WEIGHT {
+                self.desk.leave(Request::Checking(blame));
+            }
             writer.apply(&self.delta.split_to(std::mem::take(&mut start)), upto)?;
             self.next_section = next_section;
             for id in touched {
@@ -105,5 +126,53 @@ fn judge(
         Ok(is_allowed) => Ok((!is_allowed).then_some(RevokeReason::Denied)),
         Err(Stop::Unanswerable(_)) => Ok(Some(RevokeReason::Unanswerable)),
         Err(Stop::Damaged) => Err(WriteError::Damaged),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_index::{Asks, Delta, Edge, Id, Question, Space};
+    use inforce_protocol::{Incarnation, Origin, Section};
+
+    use super::*;
+    use crate::inbox::Inbox;
+
+    struct Held;
+
+    impl Asks for Held {
+        fn question(&self) -> Question<'_> {
+            Question::new("it", "it", "it")
+        }
+    }
+
+    /// The writes that are told to wait, when the second entry takes so many `holds` away.
+    fn told_to_wait(holds: u64) -> Vec<Position> {
+        let delta = |is_granted| {
+            let mut delta = Delta::default();
+            Space::ALL.into_iter().for_each(|space| delta.set_name(space, Id(0), Some("it")));
+            delta.set_edge(Edge::grant(Id(0), Id(0), Id(0)), is_granted);
+            Bytes::from(delta.encode())
+        };
+        let mut writer = Writer::create(None, Origin(1), Incarnation([7; 16])).unwrap();
+        writer.apply(&delta(true), Position(1)).unwrap();
+        let mut watchlist = Box::<Watchlist>::default();
+        assert!((0..holds).all(|id| watchlist.add(&writer, id, Box::new(Held)) == Ok(true)));
+
+        let desk = Desk::default();
+        desk.open(Inbox::new().unwrap().door());
+        let section = Section { upto: Position(2), bytes: delta(false).len() as u32, part: None };
+        let loan = Loan { watchlist, desk: desk.clone() };
+        let mut sifting =
+            Sifting::new(loan, delta(false), Sections::from_iter([section]), Position(2));
+        sifting.run(&mut writer).unwrap();
+        assert_eq!(sifting.finish().1.len() as u64, holds);
+        let position = |it| if let Request::Checking(blame) = it { Some(blame.upto) } else { None };
+        desk.take_requests().into_iter().filter_map(position).collect()
+    }
+
+    #[test]
+    fn only_a_write_that_touches_many_holds_is_told_to_wait_for_their_checks() {
+        assert_eq!(told_to_wait(10), []);
+        assert_eq!(told_to_wait(2_000), [Position(2)]);
     }
 }

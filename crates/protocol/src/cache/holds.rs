@@ -14,6 +14,10 @@ use crate::{
 /// A step in the life of a hold that a write has taken away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Closing {
+    /// The write touches so many holds that checking them may outlast the lease. Say so once for all.
+    Checking,
+    /// That is over. Say so before any has begun to close.
+    Checked,
     /// The write has been applied. Say so before its position is published to the replica (L3).
     Begun,
     /// The application has confirmed in time.
@@ -87,20 +91,23 @@ impl Holds {
 
     pub(super) fn count(&mut self, now: Moment, blame: Blame, step: Closing) {
         let known = self.tallies.get(&blame).copied();
-        let Some(mut count) = known.or((step == Closing::Begun).then(HoldCount::default)) else {
+        let is_first = matches!(step, Closing::Checking | Closing::Begun);
+        let Some(mut count) = known.or(is_first.then(HoldCount::default)) else {
             return;
         };
-        let HoldCount { closing, closed, unconfirmed } = &mut count;
+        let HoldCount { closing, closed, unconfirmed, checking } = &mut count;
         let (from, to) = match step {
-            Closing::Begun => (None, closing),
-            Closing::Confirmed => (Some(closing), closed),
-            Closing::Overdue => (Some(closing), unconfirmed),
-            Closing::ConfirmedLate => (Some(unconfirmed), closed),
+            Closing::Checking => (None, Some(checking)),
+            Closing::Checked => (Some(checking), None),
+            Closing::Begun => (None, Some(closing)),
+            Closing::Confirmed => (Some(closing), Some(closed)),
+            Closing::Overdue => (Some(closing), Some(unconfirmed)),
+            Closing::ConfirmedLate => (Some(unconfirmed), Some(closed)),
         };
         if let Some(from) = from {
             *from = from.checked_sub(1).expect("a hold takes each step once");
         }
-        *to += 1;
+        to.into_iter().for_each(|to| *to += 1);
         self.is_pressing |= count.closing == 0;
         self.tallies.post(now, blame, count);
         self.tallies.forget(now, TALLIES_KEPT_FOR, usize::MAX);

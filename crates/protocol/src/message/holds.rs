@@ -46,6 +46,8 @@ pub struct HoldCount {
     pub closed: u32,
     /// Their time has run out.
     pub unconfirmed: u32,
+    /// The caches that cannot count yet, since they are still checking so many holds again.
+    pub checking: u32,
 }
 
 impl HoldCount {
@@ -54,13 +56,18 @@ impl HoldCount {
         self.closing.saturating_add(self.unconfirmed)
     }
 
+    /// Whether the write should wait for a later count.
+    pub(crate) fn is_pending(self) -> bool {
+        self.closing > 0 || self.checking > 0
+    }
+
     pub(crate) fn total(self) -> u32 {
         self.open().saturating_add(self.closed)
     }
 
     /// Whether it is a later count of the same holds than `other`. They may come by different relays.
     pub(crate) fn follows(self, other: Self) -> bool {
-        let progress = |it: Self| (it.total(), it.closed, it.unconfirmed);
+        let progress = |it: Self| (it.checking == 0, it.total(), it.closed, it.unconfirmed);
         progress(self) > progress(other)
     }
 }
@@ -71,6 +78,7 @@ impl std::iter::Sum for HoldCount {
             closing: sum.closing.saturating_add(part.closing),
             closed: sum.closed.saturating_add(part.closed),
             unconfirmed: sum.unconfirmed.saturating_add(part.unconfirmed),
+            checking: sum.checking.saturating_add(part.checking),
         })
     }
 }

@@ -65,7 +65,7 @@ impl Word {
         let own = self.sums_of(position).map(|(blame, &count)| {
             match now < self.sums.posted_at(&blame) + CLOSING_FOR {
                 true => count,
-                false => HoldCount { closing: 0, unconfirmed: count.open(), ..count },
+                false => HoldCount { closing: 0, checking: 0, unconfirmed: count.open(), ..count },
             }
         });
         let last = self.sums_of(position).filter(|(blame, _)| blame.upto == position);
@@ -119,7 +119,7 @@ impl Closings {
     pub fn open_before(&self, now: Moment, write: Token) -> BTreeSet<Position> {
         let words = self.words.values().filter(|word| word.origin == write.origin);
         let sums = words.flat_map(|word| word.sums.recent(now, CLOSING_FOR));
-        let open = sums.filter(|(blame, count)| blame.upto < write.position && count.closing > 0);
+        let open = sums.filter(|(blame, count)| blame.upto < write.position && count.is_pending());
         open.map(|(blame, _)| blame.upto).collect()
     }
 
@@ -146,7 +146,7 @@ impl Closings {
         let vouchers = roster.0.iter().filter(|node| vouched(node) >= write.position);
         let mut words = SmallVec::<[_; 8]>::from_iter(vouchers.map(said));
         words.sort_unstable_by_key(|it| {
-            (it.unheard, it.is_unsure, it.count.closing, it.count.unconfirmed)
+            (it.unheard, it.is_unsure, it.count.checking, it.count.closing, it.count.unconfirmed)
         });
         let majority = words.get(..roster.majority())?;
         let most = |among: &[Said], of: fn(HoldCount) -> u32| {
@@ -165,7 +165,7 @@ impl Closings {
             // The roster that vouched for so early a write is no longer known.
             is_unsure: write.position <= rosters.settled_at()
                 || majority.iter().any(|it| it.is_unsure),
-            is_closing: may_agree || most(majority, |it| it.closing) > 0,
+            is_closing: may_agree || majority.iter().any(|it| it.count.is_pending()),
         })
     }
 }
@@ -189,7 +189,10 @@ mod tests {
         let blame = Blame { upto: Position(5), after: Position(3) };
         let mut closings = Closings::default();
         for (name, closed) in names.into_iter().zip(closed) {
-            let sums = vec![(blame, HoldCount { closing: 0, closed, unconfirmed: 10 - closed })];
+            let sums = vec![(
+                blame,
+                HoldCount { closed, unconfirmed: 10 - closed, ..HoldCount::default() },
+            )];
             closings.hear(Moment::default(), name, &NodeHolds { sums, ..NodeHolds::default() });
         }
         let it =

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use inforce_protocol::cache::Closing;
-use inforce_protocol::node::{Closed, Closings, Grantor};
+use inforce_protocol::node::{CLOSING_FOR, Closed, Closings, Grantor};
 use inforce_protocol::{
     Blame, GRACE_PERIOD, HOLDS_END_WITHIN, HoldCount, MAX_LEASE, Moment, Position, Rosters, Token,
 };
@@ -42,6 +42,11 @@ impl Receipts {
     /// That of a new write, for which these `nodes` have vouched.
     fn next(&mut self, world: &mut World, nodes: &[usize]) -> Closed {
         world.write();
+        self.last(world, nodes)
+    }
+
+    /// The same for the last write.
+    fn last(&mut self, world: &mut World, nodes: &[usize]) -> Closed {
         world.run(ms(20));
         for (number, member) in world.nodes.iter_mut().enumerate() {
             member.grantor.holds_news().inspect(|it| self.0.hear(world.now, node(number), it));
@@ -146,4 +151,34 @@ fn the_nodes_are_unsure_until_the_holds_under_an_earlier_roster_have_ended() {
     rosters.settle(Position(2));
     assert!(is_unsure_after(&rosters, HOLDS_END_WITHIN - ms(100)));
     assert!(!is_unsure_after(&rosters, ms(100)));
+}
+
+#[test]
+fn a_write_waits_for_a_fenced_cache_that_is_still_checking_its_holds() {
+    for falls_silent in [false, true] {
+        let mut world = with_cache(World::new(3), &[]);
+        seek_cover(&mut world);
+        let mut receipts = Receipts::default();
+        let after = world.head().history.position();
+        let blame = Blame { upto: after.next(), after };
+        let count = |world: &mut World, steps: &[Closing]| {
+            world.tell_cache(0, |it, now| {
+                steps.iter().for_each(|&step| it.count_hold(now, blame, step))
+            });
+        };
+        world.hold(|_, to, it| to == At::Cache(0) && it.is_range());
+        count(&mut world, &[Closing::Checking]);
+        let receipt = receipts.next(&mut world, &[0, 1]);
+        assert!(receipt.unheard == 1 && receipt.is_closing, "{receipt:?}");
+
+        if falls_silent {
+            world.run(CLOSING_FOR);
+        } else {
+            count(&mut world, &[Closing::Checked, Closing::Begun]);
+            assert!(receipts.last(&mut world, &[0, 1]).is_closing);
+            count(&mut world, &[Closing::Confirmed]);
+        }
+        let Closed { closed, is_closing, .. } = receipts.last(&mut world, &[0, 1]);
+        assert_eq!((closed, is_closing), ((!falls_silent).into(), false));
+    }
 }
