@@ -6,8 +6,10 @@ State: mended.
 
 **Cause.** The gap in the steps' numbers aborted the stage, although no piece is used after a skip.
 
-**Fix.** A stage that has its whole request passes over the gap.
+**Fix.** At first a stage that had its whole request passed over the gap. That still lost the request with its opening or a part of its bytes, and a provider's with any piece.
+After a skip, such an entry only brings bytes to the commit, and touches no fact. So that much is done even if it is the skipped one.
+A commit, or an amendment to the directory, is the request's own work and may be what crashes. Skipping one leaves the request out, and `skipped-N` then has the whole request after the entry.
 
-**Test.** The state's `a_staged_offboarding_outlasts_the_skip_of_one_of_its_pieces`.
+**Tests.** The state's `a_staged_offboarding_outlasts_the_skip_of_one_of_its_pieces`, and `only_the_skip_of_a_commit_or_an_amendment_loses_a_request_and_then_shows_it`, which skips each entry in turn.
 
-**What remains.** [Skipping another entry of a stage](../plans-after-a-skip.md#what-remains) still loses its request.
+**Cost.** If opening a stage were itself what crashes, a skip could not get past it, and the cluster would need a restore.

@@ -26,8 +26,11 @@ pub trait Machine: Send + 'static {
     /// so that none of them is skipped as unused if it then dies (S1).
     fn apply(&mut self, entries: &[Committed], before_use: &dyn Fn()) -> io::Result<Vec<Bytes>>;
 
-    /// Says that the next entry is skipped, and that the `later` ones will be applied all the same (S1).
-    fn prepare_skip(&mut self, _later: &[Committed]) {}
+    /// Says that the next entry, which had this `command`, is skipped, and that the `later` ones will be
+    /// applied all the same (S1). Returns what other entries hold of a request that is lost with it.
+    fn prepare_skip(&mut self, _command: &Bytes, _later: &[Committed]) -> Bytes {
+        Bytes::new()
+    }
 
     /// Waits for the work that applying has left to other threads, so that a crash in it is put
     /// down to the right entry.

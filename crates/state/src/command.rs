@@ -69,7 +69,7 @@ pub enum Command {
     Searched(Box<Search>),
     /// The request at this position was turned down, with the reply that follows this, or else ran out of
     /// fuel and was given up. Its sender is told only once this is committed, so that no skip of an earlier
-    /// entry can let it apply (S1).
+    /// entry can let it apply (S1). That includes a retry which was told that an earlier attempt had applied.
     Declined(Position),
 }
 
@@ -191,12 +191,12 @@ pub fn fueled(fuel: u32, command: &[u8]) -> Bytes {
 
 /// The entry that must follow `command` at `position`, if its `reply` turns it down.
 pub fn declined(command: &[u8], position: Position, reply: &[u8]) -> Option<Bytes> {
+    let outcome = || postcard::from_bytes::<Result<Outcome, Refusal>>(reply).ok();
     let is_declined = match Command::decode(command).ok()?.0 {
         Command::Provision(_) => !matches!(postcard::from_bytes::<Answer>(reply).ok()?, Ok(Ok(_))),
-        _ => !matches!(
-            postcard::from_bytes::<Result<Outcome, Refusal>>(reply).ok()?,
-            Ok(Outcome::Applied | Outcome::Repeated { .. })
-        ),
+        Command::Act(..) => !matches!(outcome()?, Ok(Outcome::Applied | Outcome::Repeated { .. })),
+        // Nothing else in the log tells a write that was sent again from one that ran out of fuel.
+        _ => outcome()? != Ok(Outcome::Applied),
     };
     is_declined.then(|| [&Command::Declined(position).encode(), reply].concat().into())
 }

@@ -279,7 +279,9 @@ impl State {
             return Ok(None);
         }
         if let Some(Ok(outcome)) = self.declined::<Result<Outcome, Refusal>>(at) {
-            return Ok(Some(Ok(self.ledger.decline(position, request, outcome))));
+            let outcome = self.ledger.decline(position, request, outcome);
+            self.note_refusal(position, request, outcome);
+            return Ok(Some(Ok(outcome)));
         }
         let verdict = timely.and_then(|()| match search {
             Some((verdict, _)) => {
@@ -297,9 +299,7 @@ impl State {
             }
             Ok(Some(objection)) => {
                 let outcome = self.ledger.refuse(position, request, objection);
-                if let Some(write) = Keyless::of(request, &self.ledger) {
-                    self.repeats.note_outcome(write, outcome, position, &self.ledger);
-                }
+                self.note_refusal(position, request, outcome);
                 return Ok(Some(Ok(outcome)));
             }
             Ok(None) => {}
@@ -338,6 +338,13 @@ impl State {
         }
         delta.merge(effect);
         Ok(Some(Ok(outcome)))
+    }
+
+    /// Lets the retry of a write without a key be known for one.
+    fn note_refusal(&mut self, position: Position, request: &Request<'_>, outcome: Outcome) {
+        if let Some(write) = Keyless::of(request, &self.ledger) {
+            self.repeats.note_outcome(write, outcome, position, &self.ledger);
+        }
     }
 
     /// The outcome that a write would have at the next position.

@@ -270,7 +270,7 @@ impl State {
             Body::Skipped { stamp, skipped } => {
                 // Another author, so that this state never passes for one with the entry (H1).
                 self.head.history.append(Author::Consensus { term, content: b"skipped" });
-                consequences.news.push(skip::record(*stamp, skipped)?);
+                self.skip(*stamp, skipped, consequences)?;
             }
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, run_id: stamp.run_id });

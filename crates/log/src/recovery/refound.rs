@@ -84,10 +84,10 @@ fn replay(
         if let Some(skipped) = skipped.iter().find(|it| it.position == entry.position)
             && let Body::Proposed { stamp, command: Some(command) } = &entry.body
         {
-            inforce_files::write(&skipped.file, command)?;
+            let later = Vec::from_iter(entries[nth + 1..].iter().cloned().map(committed));
+            let request = machine.prepare_skip(command, &later);
+            inforce_files::write(&skipped.file, [command.clone(), request].concat())?;
             entry.body = Body::Skipped { stamp: *stamp, skipped: skipped.clone() };
-            machine
-                .prepare_skip(&Vec::from_iter(entries[nth + 1..].iter().cloned().map(committed)));
         }
         marker.replay(machine, entry)?;
     }

@@ -29,6 +29,8 @@ pub(crate) struct Hindsight {
     undecided: BTreeSet<Position>,
     /// The replies to those that were turned down.
     declined: HashMap<Position, Bytes>,
+    /// The command of the entry that is about to be skipped.
+    pub(crate) skipped: Bytes,
 }
 
 /// What an entry's success would have ended.
@@ -38,13 +40,15 @@ enum Effort {
     Job(u64),
     /// By its sender and its key.
     Request(String, String),
+    /// A provider's, by the key that its node has made up.
+    Provision(String),
 }
 
 /// The request that `entry` starts with.
 fn request_in(entry: &[u8]) -> Option<Effort> {
     let (id, actor) = match Command::decode(entry).ok()? {
         (Command::Write { .. }, rest) => postcard::from_bytes(rest).ok()?,
-        (Command::Provision(it), _) => (it.id.to_string(), it.actor.name.to_string()),
+        (Command::Provision(it), _) => return Some(Effort::Provision(it.id.to_string())),
         _ => return None,
     };
     Some(Effort::Request(actor, id))
@@ -85,6 +89,12 @@ impl Attempts {
     /// A key keeps such an outcome, so it was also that of any earlier attempt whose sender had left.
     fn decline(&mut self, position: Position, reply: &Bytes) {
         let outcome = postcard::from_bytes::<Result<Outcome, Refusal>>(reply);
+        if let Ok(Ok(Outcome::Repeated { first })) = outcome
+            && let write @ Some(Effort::Request(..)) = self.requests.get(&position)
+            && write == self.requests.get(&first)
+        {
+            self.hindsight.undecided.remove(&first);
+        }
         let is_kept =
             matches!(outcome, Ok(Ok(Outcome::PreconditionFailed { .. } | Outcome::Refused(_))));
         let attempts = self.requests.get(&position).filter(|_| is_kept);
@@ -133,8 +143,9 @@ impl Attempts {
 }
 
 impl State {
-    /// Takes note that an entry is about to be skipped, and that these come `later`.
-    pub fn prepare_skip(&mut self, later: &[Committed]) {
+    /// Takes note that the entry with this `command` is about to be skipped, and that these come
+    /// `later`. Returns the staged request that is lost with it, if one is.
+    pub fn prepare_skip(&mut self, command: &Bytes, later: &[Committed]) -> Bytes {
         let mut attempts = Attempts::default();
         let begun = self.staging.as_ref().filter(|_| !self.staged_entry.is_empty());
         attempts.staged.extend(begun.map(|it| (it.id, request_in(&self.staged_entry))));
@@ -148,14 +159,39 @@ impl State {
                 attempts.open_stage = None;
             }
         }
-        // A stage whose request is whole can do without a piece, since none is used any more.
+        let decoded = Command::decode(command).map(|it| it.0);
+        // A stage whose request is whole can do without an unreadable piece, since none is used any more.
         let received = self.staged_entry.len();
-        if let Some((id, nth)) = attempts.first_step
+        if let Some((id, nth)) = attempts.first_step.filter(|_| decoded.is_err())
             && let Some(staging) = self.open_staging(id).filter(|it| it.bytes as usize == received)
         {
             staging.next_step = staging.next_step.max(nth);
         }
-        self.after_skip.get_or_insert(attempts.hindsight);
+        self.after_skip.get_or_insert(attempts.hindsight).skipped = command.clone();
+        match decoded {
+            Ok(Command::Stage(it @ StageCommand::Step { .. }))
+                if !self.only_carries(self.ledger.position().next(), &it) =>
+            {
+                self.staged_entry.clone().freeze()
+            }
+            _ => Bytes::new(),
+        }
+    }
+
+    /// Whether, after a skip, `command` does no more than bring a request's bytes to its commit. That
+    /// reads no fact and changes none, so it is done even if its own entry is the skipped one.
+    pub(crate) fn only_carries(&self, position: Position, command: &StageCommand) -> bool {
+        match command {
+            StageCommand::Open { .. } => true,
+            StageCommand::Step { step, .. } => match step {
+                Step::Bytes | Step::Rewind(_) | Step::Piece(_) => true,
+                Step::Commit(_) | Step::CommitInSecond(..) => {
+                    !self.decides_anew(At { position, ..self.latest })
+                }
+                Step::Amend(_) => false,
+            },
+            StageCommand::Abort | StageCommand::Guard { .. } | StageCommand::Nothing => false,
+        }
     }
 
     /// Whether an entry has been skipped, and this one decided its request.

@@ -44,6 +44,8 @@ struct Leader {
     audited: Vec<Audited>,
     /// The position and the time of the last of those.
     audited_at: (Position, u64),
+    /// What the last event of any kind has said of earlier entries.
+    in_force: InForceStamp,
     /// It gets every delta.
     cache: Option<Writer>,
 }
@@ -60,6 +62,7 @@ impl Leader {
             longest_entry: 0,
             audited: Vec::new(),
             audited_at: (Position::ZERO, 0),
+            in_force: InForceStamp::default(),
             cache: None,
         }
     }
@@ -80,9 +83,9 @@ impl Leader {
             cache.apply(&consequences.delta.encode(), entry.position).unwrap();
         }
         for news in consequences.news {
-            if let TrailInput::Event(event) = news
-                && let EventKind::Write(_, effects) = event.kind
-            {
+            let TrailInput::Event(event) = news else { continue };
+            self.in_force = event.in_force;
+            if let EventKind::Write(_, effects) = event.kind {
                 let implied = effects.implied();
                 let facts = implied.spelled_out(String::as_str).unwrap().into_iter();
                 let mut facts = Vec::from_iter(facts.map(|(fact, added)| (fact.owned(), added)));

@@ -186,3 +186,13 @@ fn g7_an_offboarding_outlasts_the_sweeps_of_a_binding_and_of_its_end() {
         assert!(!leader.allows(PEOPLE - 1));
     }
 }
+
+#[test]
+#[should_panic(expected = "assignments for each cache")]
+fn known_issue_a_request_that_was_overtaken_10_times_is_one_entry() {
+    let mut leader = staffed();
+    leader.longest_delta = 0;
+    let stream = |_: &mut _, n| write([of("suspend", format!("group/{n}"))]);
+    assert_eq!(reply(&outlast(&mut leader, &offboarding(), stream)), APPLIED);
+    assert!(leader.longest_delta <= 4_200, "{} assignments for each cache", leader.longest_delta);
+}

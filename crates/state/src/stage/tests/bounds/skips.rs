@@ -1,5 +1,6 @@
 //! S1: what becomes of the entries after a skipped one.
 
+mod every_entry;
 mod outcomes;
 
 use inforce_log::Skipped;
@@ -58,17 +59,23 @@ impl Logger {
     }
 
     /// The state that a node rebuilds without the `nth` entry.
-    fn without(self, nth: usize) -> Leader {
-        let mut node = self.start;
+    fn without(&self, nth: usize) -> Leader {
+        self.skip(nth).0
+    }
+
+    /// The same, and the staged request that the operator is shown.
+    fn skip(&self, nth: usize) -> (Leader, Bytes) {
+        let mut node = self.start.twin();
+        let mut lost = Bytes::new();
         let first = node.state.ledger.position().0 + 1;
         let stamp = Stamp { run_id: 1, unix_ms: node.now_ms, lead_ms: 0, steady_ms: node.now_ms };
-        let entries = Vec::from_iter(self.log.into_iter().zip(first..).map(|(command, at)| {
+        let entries = Vec::from_iter(self.log.iter().cloned().zip(first..).map(|(command, at)| {
             let body = Body::Proposed { stamp, command: Some(command) };
             Committed { position: Position(at), term: 1, body }
         }));
         for (at, Committed { position, body, .. }) in entries.iter().cloned().enumerate() {
             if at == nth {
-                node.state.prepare_skip(&entries[at + 1..]);
+                lost = node.state.prepare_skip(&self.log[at], &entries[at + 1..]);
                 let skipped = Skipped {
                     position,
                     operator: "operator".into(),
@@ -82,7 +89,7 @@ impl Logger {
             }
         }
         node.sweep();
-        node
+        (node, lost)
     }
 }
 

@@ -173,3 +173,54 @@ fn a_refusal_that_only_a_retry_heard_holds_for_the_first_attempt() {
     assert_ne!(reply(&logger.answer(&request)), APPLIED);
     assert!(!logger.without(0).allows("locum"));
 }
+
+#[test]
+fn a_request_that_now_needs_more_fuel_does_not_move_to_its_retry() {
+    let role = |actions: Value| json!({"op": "define_role", "role": "nurse", "actions": actions});
+    let mut leader = Leader::new();
+    leader.given([role(Value::from_iter((0..500).map(|it| format!("action-{it}"))))]);
+    let mut logger = Logger::after(leader);
+    logger.log(write([role(json!(["read"]))]));
+    let request =
+        command::fueled(600, &write([role(json!(["suggest"])), on_ward("grant", "locum")]));
+    assert_eq!(reply(&logger.answer(&request)), APPLIED);
+    logger.answer(&write([on_ward("revoke", "locum")]));
+    assert!(matches!(reply(&logger.answer(&request)), Ok(Outcome::Repeated { .. })));
+    assert!(!logger.without(0).allows("locum"));
+}
+
+#[test]
+fn the_record_of_a_skip_says_when_earlier_entries_were_in_force() {
+    let in_force = InForceStamp { position: Position(1), unix_ms: 7 };
+    let request = json!({"id": "poison", "changes": [on_ward("grant", "ana")]});
+    let entry = command::write(&Actor::root(), &serde_json::from_value(request).unwrap(), in_force);
+    for is_staged in [false, true] {
+        let mut logger = Logger::after(Leader::new());
+        let last = match is_staged {
+            true => logger.prepare(&mut logger.job(entry.clone())),
+            false => command::fueled(1_000, &entry),
+        };
+        assert_eq!(reply(&logger.log(last)), APPLIED);
+        assert_eq!(logger.without(logger.log.len() - 1).in_force, in_force, "staged: {is_staged}");
+    }
+}
+
+#[test]
+fn the_retry_of_a_refused_write_without_a_key_still_undoes_no_revocation() {
+    let tuple = |op: &str| json!({"op": op, "store": "docs", "user": "user:ana", "relation": "reader", "object": "doc:1", "strict": true});
+    let mut leader = Leader::new();
+    leader.given([json!({"op": "create_store", "name": "docs"})]);
+    leader.given([model(&["reader"])]);
+    leader.given([tuple("write_tuple")]);
+    let rota = leader.appoint("rota", json!({"change": true}));
+    let attempt = |nth: u32| {
+        let id = format!("{}{nth}", crate::KEYLESS);
+        write_as(&rota, json!({"id": id, "changes": [tuple("write_tuple")]}))
+    };
+    let mut logger = Logger::after(leader);
+    logger.log(write([on_ward("grant", "a-new-name")]));
+    assert!(matches!(reply(&logger.answer(&attempt(1))), Ok(Outcome::Refused(_))));
+    assert_eq!(reply(&logger.answer(&write([tuple("delete_tuple")]))), APPLIED);
+    let refusal = Objection { hazard: Hazard::UndoesLaterChange, change: 0 };
+    assert_eq!(reply(&logger.without(0).log(&attempt(2))), Ok(Outcome::Refused(refusal)));
+}
