@@ -7,10 +7,9 @@
 use std::collections::HashMap;
 
 use inforce_api::{
-    Administration, AuditEntry, AuditOutcome, AuditQuery, Change, DEACTIVATED, Name, PageSize,
-    Problem, ProblemKind, RequestId,
+    Administration, AuditEntry, AuditOutcome, AuditPage, AuditQuery, Change, DEACTIVATED, Name,
+    PageSize, Problem, ProblemKind, RequestId,
 };
-use inforce_audit::{ReadError, Reader};
 use inforce_ledger::also_covered;
 use inforce_protocol::Position;
 use inforce_rights::ROOT_ACTOR;
@@ -92,12 +91,20 @@ impl Review {
 
     /// The lock-outs of the hold that a later request has undone. A hold goes on through a restore
     /// of the held cluster.
-    pub(crate) fn lifted_lockouts(mut self, trail: &Reader) -> Result<Vec<Change>, ReadError> {
-        // A longer page would read on past the restore, where the trail may lack segments.
-        let limit = PageSize::try_from(1).expect("a page may have 1 row");
-        let mut query = AuditQuery { limit, ..AuditQuery::default() };
+    pub(crate) fn lifted_lockouts<E>(
+        mut self,
+        mut search: impl FnMut(&AuditQuery) -> Result<AuditPage, E>,
+    ) -> Result<Vec<Change>, E> {
+        let mut query = AuditQuery { limit: PageSize::MAX, ..AuditQuery::default() };
         loop {
-            let page = trail.search(&query)?;
+            let page = match search(&query) {
+                Ok(page) => page,
+                // The page may reach past the restore, where the trail may lack segments.
+                Err(error) => {
+                    query.limit = PageSize::try_from(query.limit.get() / 2).map_err(|_| error)?;
+                    continue;
+                }
+            };
             for entry in page.entries.iter().filter(|it| it.outcome == AuditOutcome::Applied) {
                 let is_first =
                     self.source == Position::ZERO || entry.position <= self.source.next();
@@ -225,6 +232,35 @@ mod tests {
 
     fn on(op: &str, subject: &str) -> Value {
         json!({"op": op, "subject": subject})
+    }
+
+    /// Each search may have to read a segment. The trail has the positions up to 5,000 that follow `lost`.
+    #[test]
+    fn a_long_hold_takes_few_searches_and_needs_nothing_from_before_its_restore() {
+        let entry = |position: u64| -> AuditEntry {
+            let restore = (position == 1_001).then_some(Administration::Restore {});
+            let entry = json!({"position": position, "time": "2030-01-01T00:00:00Z", "actor": "root",
+                "administration": restore, "outcome": "applied", "changes": [], "change_count": 0, "hash": ""});
+            serde_json::from_value(entry).unwrap()
+        };
+        for (lost, is_readable) in [(0, true), (1_000, true), (1_001, false)] {
+            let mut searches = 0;
+            let review = Review { source: Position(1_000), ..Review::default() };
+            let lifted = review.lifted_lockouts(|query| {
+                searches += 1;
+                let end = query.after.map_or(5_001, |it| it.0);
+                let first = end.saturating_sub(query.limit.get() as u64).max(1);
+                let page = || AuditPage {
+                    entries: (first..end).rev().map(entry).collect(),
+                    subjects: Vec::new(),
+                    resources: Vec::new(),
+                    next: Some(Position(first)),
+                };
+                (first > lost).then(page).ok_or(())
+            });
+            assert_eq!(lifted.is_ok(), is_readable);
+            assert!(searches <= 30, "{searches} searches");
+        }
     }
 
     #[test]

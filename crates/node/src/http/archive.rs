@@ -123,7 +123,9 @@ pub(super) async fn release(
     let position = api.read(&caller).await?.position();
     if api.node.reader.rights.get().mode.held {
         let review = with_state(api.node.reader.state.clone(), Review::of).await;
-        admit_release(&api.consult(position, |trail| review.lifted_lockouts(trail)).await?)?;
+        admit_release(
+            &api.consult(position, |trail| review.lifted_lockouts(|it| trail.search(it))).await?,
+        )?;
     }
     api.act(Act::new(caller.0, Administration::Release {}, None)).await.map(Json)
 }
