@@ -1,7 +1,7 @@
 //! Relays and caches, from the protocol's views of them to the API's.
 
 use inforce_api::{CacheState, CacheStatus, Delay, RelayState, RelayStatus};
-use inforce_protocol::{CacheView, RelayId, RelayView, SiteName, Standing};
+use inforce_protocol::{CacheView, Position, RelayId, RelayView, SiteName, Standing};
 
 /// A cache, and the relay that it follows.
 pub(in crate::http) struct Listed {
@@ -47,10 +47,14 @@ impl Listed {
 }
 
 pub(super) fn relay_status(relay: &RelayView) -> RelayStatus {
+    // One that asks for no lease may only be idle, but then it has reported some of this history.
+    let has_no_state =
+        relay.site.is_some() && relay.applied == Position::ZERO && relay.lease_left.is_zero();
     RelayStatus {
         name: relay.id.to_string(),
         site: relay.site,
         state: match relay.standing {
+            _ if has_no_state => RelayState::Lapsed,
             Standing::Current => RelayState::Current,
             Standing::Delaying => RelayState::Lagging,
             Standing::Lapsed => RelayState::Lapsed,
@@ -64,5 +68,25 @@ pub(super) fn relay_status(relay: &RelayView) -> RelayStatus {
             .map_or(0, |it| it.caches),
         round_trip_ms: relay.summary.map_or(0, |it| it.round_trip.as_millis() as u64),
         trusts_clock: relay.summary.is_some_and(|it| it.trusts_clock),
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_sites_relay_that_has_none_of_this_history_is_not_current() {
+    use std::time::Duration;
+    for (applied, state) in [(0, RelayState::Lapsed), (7, RelayState::Current)] {
+        let idle = RelayView {
+            id: RelayId::Apart("east-1".parse().unwrap()),
+            site: Some("east".parse().unwrap()),
+            applied: Position(applied),
+            standing: Standing::Current,
+            lease: Duration::ZERO,
+            lease_left: Duration::ZERO,
+            silent_for: Duration::ZERO,
+            is_linked: true,
+            summary: None,
+        };
+        assert_eq!(relay_status(&idle).state, state);
     }
 }
