@@ -69,5 +69,6 @@ mod strangers;
 mod successors;
 mod tokens;
 mod undoing;
+mod unheard_revocations;
 mod up;
 mod upgrades;
