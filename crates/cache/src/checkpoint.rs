@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use inforce_files::AtomicFile;
 use inforce_index::Writer;
-use inforce_protocol::{Head, NodeAddress};
+use inforce_protocol::{CertificateId, Head, NodeAddress};
 use tokio::sync::Mutex;
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -106,7 +106,12 @@ impl Checkpoints {
     }
 
     /// Starts writing a checkpoint in the background, if one is due. `head` describes `writer`.
-    pub(crate) fn write_if_due(&mut self, head: &Head, writer: &Writer) {
+    pub(crate) fn write_if_due(
+        &mut self,
+        head: &Head,
+        suppliers: Vec<CertificateId>,
+        writer: &Writer,
+    ) {
         let due =
             self.bytes_until_due == 0 && self.busy.as_ref().is_none_or(JoinHandle::is_finished);
         let Some(file) = self.file.clone().filter(|_| due) else { return };
@@ -118,7 +123,7 @@ impl Checkpoints {
         let began = Instant::now();
         self.busy = Some(tokio::spawn(async move {
             let (loader, conveyor) = conveyor::new(pinned.footprint());
-            spawn_blocking(move || encode(loader, &head, &seeds, pinned));
+            spawn_blocking(move || encode(loader, &head, &seeds, &suppliers, pinned));
             if let Err(error) = on_disk(&disk, move || write(&file, conveyor)).await {
                 tracing::warn!(%error, "could not write a checkpoint: a restart will take longer");
             }
@@ -187,7 +192,8 @@ mod tests {
         writer.apply(&delta.encode(), history.position()).unwrap();
         let pinned = writer.pin();
         let (loader, conveyor) = conveyor::new(pinned.footprint());
-        encode(loader, &Head { history, membership: Default::default() }, &[], pinned).unwrap();
+        encode(loader, &Head { history, membership: Default::default() }, &[], &[], pinned)
+            .unwrap();
         write(file, conveyor).unwrap();
         assert!(read(File::open(file).unwrap(), None, &[]).is_ok());
         let mut head = fs::read(file).unwrap();
@@ -234,7 +240,7 @@ mod tests {
         let writer = writer.unwrap();
         let pinned = writer.pin();
         let (loader, conveyor) = conveyor::new(pinned.footprint());
-        encode(loader, &Head::default(), &[lost.clone(), found.clone()], pinned).unwrap();
+        encode(loader, &Head::default(), &[lost.clone(), found.clone()], &[], pinned).unwrap();
         write(&file, conveyor).unwrap();
         for (given, is_doubtful) in [(vec![&lost, &found], false), (vec![&lost], true)] {
             let seeds = crate::config::locate(given.into_iter()).await;
@@ -276,7 +282,7 @@ mod tests {
         rename_all(&mut writer);
 
         let _hang = Arc::clone(&checkpoints.disk).lock_owned().await;
-        checkpoints.write_if_due(&Head::default(), &writer);
+        checkpoints.write_if_due(&Head::default(), Vec::new(), &writer);
         (0..3).for_each(|_| rename_all(&mut writer));
         let began = Instant::now();
         while writer.is_pinned() {

@@ -6,6 +6,7 @@ use inforce_protocol::{Moment, NodeAddress};
 
 use crate::Config;
 use crate::records::Records;
+use crate::suppliers::Suppliers;
 
 pub(crate) struct Handover {
     /// The nodes to load from.
@@ -13,6 +14,7 @@ pub(crate) struct Handover {
     /// The host's clock as it was before the next incarnation began to load.
     pub(crate) host_watch: HostWatch,
     pub(crate) records: Records,
+    pub(crate) suppliers: Suppliers,
     /// The last region, if its checks wait for the next.
     pub(crate) predecessor: Option<Predecessor>,
 }
@@ -25,6 +27,7 @@ impl Handover {
             nodes: config.nodes.clone(),
             host_watch: HostWatch::default(),
             records,
+            suppliers: Suppliers::new(config.dialer.credentials().clone()),
             predecessor: None,
         }
     }

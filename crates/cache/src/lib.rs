@@ -23,6 +23,7 @@ mod running;
 mod seeds;
 mod state;
 mod supervisor;
+mod suppliers;
 #[cfg(test)]
 mod test_authority;
 mod upstream;

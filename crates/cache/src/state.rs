@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use inforce_index::machine::fresh_nonce;
 use inforce_index::{WriteError, Writer};
-use inforce_protocol::{Head, Incarnation};
+use inforce_protocol::{CertificateId, Head, Incarnation};
 
 /// The heaviest calls, of 1,000 checks each, take a fraction of this.
 const TIME_FOR_A_CALL: Duration = Duration::from_secs(1);
@@ -26,6 +26,8 @@ pub struct State {
     pub writer: Writer,
     /// Whether it was reached from other seeds than the present ones, and so may be another cluster's.
     pub(crate) is_doubtful: bool,
+    /// The [suppliers](crate::suppliers) that its checkpoint lists.
+    pub(crate) suppliers: Vec<CertificateId>,
 }
 
 impl State {
@@ -43,7 +45,7 @@ impl State {
         };
         writer.load(snapshot, head.history.position())?;
         writer.give_readers_time(TIME_FOR_A_CALL);
-        Ok(Self { incarnation, head, writer, is_doubtful: false })
+        Ok(Self { incarnation, head, writer, is_doubtful: false, suppliers: Vec::new() })
     }
 
     #[cfg(test)]

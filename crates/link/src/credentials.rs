@@ -116,6 +116,11 @@ impl Credentials {
         self.0.peers.lock().any_is_revoked(&[certificate])
     }
 
+    /// The certificates of all the sites' relays that it has had a link with, and of their issuers.
+    pub fn relays_met(&self) -> Vec<CertificateId> {
+        self.0.peers.lock().relays_met.iter().copied().collect()
+    }
+
     /// The newest version that it offers.
     pub fn newest_version(&self) -> Version {
         self.0.newest_version

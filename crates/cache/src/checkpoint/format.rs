@@ -1,4 +1,5 @@
-//! The bytes of a checkpoint: the head, the seeds from which the state was reached (C9), and the state.
+//! The bytes of a checkpoint: the head, the seeds from which the state was reached (C9), its suppliers,
+//! and the state.
 //!
 //! One checksum covers them all. With a checksum for each, a new head over an old state would pass,
 //! and the revocations between the two would never be fetched.
@@ -7,14 +8,14 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 
 use inforce_index::Pinned;
-use inforce_protocol::{Head, NodeAddress};
+use inforce_protocol::{CertificateId, Head, NodeAddress};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::conveyor::Loader;
 use crate::state::State;
 
 /// The last byte is the format's version.
-pub(super) const MAGIC: [u8; 8] = *b"infckpt6";
+pub(super) const MAGIC: [u8; 8] = *b"infckpt7";
 
 const MAX_HEAD_BYTES: u64 = 1 << 20;
 
@@ -22,10 +23,11 @@ pub(super) fn encode(
     out: Loader,
     head: &Head,
     seeds: &[NodeAddress],
+    suppliers: &[CertificateId],
     state: Pinned,
 ) -> io::Result<()> {
     let mut out = Checksummed(out, Xxh3::new());
-    let head = postcard::to_stdvec(&(head, seeds)).map_err(io::Error::other)?;
+    let head = postcard::to_stdvec(&(head, seeds, suppliers)).map_err(io::Error::other)?;
     for field in [&MAGIC[..], &(head.len() as u64).to_le_bytes(), &head] {
         out.write_all(field)?;
     }
@@ -47,13 +49,13 @@ pub(super) fn decode(
     let length = u64::from_le_bytes(read_word(&mut from)?);
     let mut head = Vec::new();
     Read::take(&mut from, length.min(MAX_HEAD_BYTES)).read_to_end(&mut head)?;
-    let (head, seeds): (Head, Vec<NodeAddress>) =
+    let (head, seeds, suppliers): (Head, Vec<NodeAddress>, Vec<CertificateId>) =
         postcard::from_bytes(&head).map_err(io::Error::other)?;
     let state = State::load(path, head, &mut from).map_err(io::Error::other)?;
     if from.1.digest().to_le_bytes() != read_word(&mut from.0)? {
         return Err(io::Error::other("its head is damaged, or is not that of its state"));
     }
-    Ok((state, seeds))
+    Ok((State { suppliers, ..state }, seeds))
 }
 
 fn read_word(from: &mut impl Read) -> io::Result<[u8; 8]> {

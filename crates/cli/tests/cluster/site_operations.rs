@@ -5,7 +5,7 @@ use std::time::Duration;
 use inforce_api::{CacheState, RelayState};
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, eventually, reader};
+use crate::harness::{Cluster, eventually, logged, reader};
 
 async fn two_sites() -> Cluster {
     let shape = Cluster::start_with(|config| {
@@ -96,6 +96,44 @@ async fn revoking_a_relay_ends_its_renewed_certificates_too_and_its_server_moves
     assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
     cluster.write([reader("ana").revoke()]).await;
     assert_eq!(worker.check_waiting(&reader("ana")).await, Deny);
+}
+
+#[tokio::test]
+async fn a_sites_servers_drop_what_a_revoked_relay_gave_them_even_if_they_were_off() {
+    let cluster = Cluster::start_with(|config| {
+        config.sites = 2;
+        config.servers = 3;
+    });
+    let cluster = cluster.await;
+    let [running, elsewhere, off] = [0, 1, 2].map(|it| cluster.server(it));
+    let relays = cluster.relays_of(0);
+    let checkpoint = off.data.join("checkpoint");
+    cluster.write([reader("ana").grant()]).await;
+    // With no other way to the state, both must load it from the relay that is to be revoked.
+    relays[1].kill();
+    let no_nodes =
+        cluster.nodes().iter().map(|node| format!("--route={}={}", node.name, relays[1].address));
+    for server in [&running, &off] {
+        server.kill();
+        _ = std::fs::remove_file(server.data.join("checkpoint"));
+        server.edit_argv(|argv| argv.extend(no_nodes.clone()));
+        server.start().unwrap();
+        eventually("it has a checkpoint", async || server.data.join("checkpoint").exists()).await;
+    }
+    off.kill();
+    relays[1].start().unwrap();
+
+    cluster.run_all(&[&format!("cert revoke-relay {} --ca ca", relays[0].name)]).await;
+    assert!(checkpoint.exists());
+    // So that only the checkpoint can tell where its state came from.
+    relays[0].kill();
+    off.start().unwrap();
+    let words = "a relay that may have supplied it has been revoked";
+    for (index, server) in [(0, running), (2, off)] {
+        logged(&server, words).await;
+        assert_eq!(cluster.worker(index).check_waiting(&reader("ana")).await, Allow);
+    }
+    assert!(!crate::harness::final_log(&elsewhere).await.contains(words));
 }
 
 #[tokio::test]

@@ -27,6 +27,8 @@ pub(super) struct Peer {
 pub(super) struct Peers {
     revoked: BTreeSet<CertificateId>,
     linked: Vec<Weak<Peer>>,
+    /// The grounds of every site's relay that has ever been admitted.
+    pub(super) relays_met: BTreeSet<CertificateId>,
 }
 
 impl Peers {
@@ -47,6 +49,9 @@ impl Peers {
             self.linked.retain(|peer| peer.strong_count() > 0);
             // Or a nearly full list would be swept at every link.
             self.linked.reserve(self.linked.len());
+        }
+        if certificate.holder.site().is_some() {
+            self.relays_met.extend(&grounds);
         }
         let peer = Arc::new(Peer { certificate, version, revoked: Arc::default(), grounds });
         self.linked.push(Arc::downgrade(&peer));

@@ -81,4 +81,7 @@ pub enum Reload {
     /// Its server is to hold other stores than its state has (O2).
     #[error("this server's scope has changed")]
     Rescoped,
+    /// Its state may hold what the thief of a relay's key has forged.
+    #[error("a relay that may have supplied it has been revoked")]
+    Tainted,
 }

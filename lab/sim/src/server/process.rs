@@ -323,6 +323,7 @@ impl<I: Index> Process<I> {
                     Reload::Compacted => Count::ReloadsAfterCompaction,
                     Reload::Foreign => Count::ReloadsAfterRestore,
                     Reload::Rescoped => unreachable!("no server here has a scope"),
+                    Reload::Tainted => unreachable!("no certificate is revoked here"),
                 });
                 return Ok(Some(Ending::Reload));
             }
