@@ -20,6 +20,6 @@ State: open.
 | Certificates that last minutes. | That only shortens the time, and an outage of the issuer would stop every link. |
 | Have servers check the nodes' signatures on their leases. | A cut-off relay could then hide nothing for longer than a lease. It is a new protocol, with signatures on the path of every renewal, and was not tried. |
 
-`crl.pem` carries a revocation by another road, and closes each case.
+`crl.pem` carries a revocation by another road, and closes each case but that of an enrolled server, which it cannot name.
 
 **Test.** The three `known_issue_` tests in the cluster's `unheard_revocations`.
