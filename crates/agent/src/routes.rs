@@ -3,9 +3,13 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
 use axum::routing::any;
 use axum::{Extension, Router};
 use inforce_http::{Budget, Listener};
+use inforce_worker::{FALLBACK_HEADER, OVERDUE_HEADER};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -27,9 +31,23 @@ struct Document;
 const POOL_BYTES: usize = 512 << 20;
 
 pub(crate) async fn serve(listener: Listener, api: Arc<Api>) -> Infallible {
-    let router = router().with_state(api.clone());
+    let router =
+        router().layer(from_fn_with_state(api.clone(), date_refusal)).with_state(api.clone());
     let budget = Budget::new(POOL_BYTES, move |headers, peer| api.door.payer(headers, peer));
     listener.serve(router, budget).await
+}
+
+/// Tells a worker that falls back on this agent how much of its grace period an expiry has used up.
+async fn date_refusal(State(api): State<Arc<Api>>, request: Request, next: Next) -> Response {
+    let is_fallback = request.headers().contains_key(FALLBACK_HEADER);
+    let mut response = next.run(request).await;
+    if is_fallback
+        && response.status().is_server_error()
+        && let Some(overdue) = api.cache.overdue_for()
+    {
+        response.headers_mut().insert(OVERDUE_HEADER, (overdue.as_millis() as u64).into());
+    }
+    response
 }
 
 pub(crate) async fn serve_holds(listener: Listener, api: Arc<Api>) -> Infallible {

@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{fs, io, process};
@@ -20,7 +21,9 @@ use ureq::unversioned::resolver::{DefaultResolver, ResolvedSocketAddrs, Resolver
 use ureq::unversioned::transport::{DefaultConnector, NextTimeout, time};
 
 use crate::spelling::{spelled, spelled_checks};
-use crate::{Cache, FALLBACK_HEADER, Neighbour, NoReply, Refusal, Reply, Unanswerable};
+use crate::{
+    Cache, FALLBACK_HEADER, Neighbour, NoReply, OVERDUE_HEADER, Refusal, Reply, Unanswerable,
+};
 
 /// Enough to connect and shake hands within a continent.
 const DEFAULT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -73,7 +76,8 @@ impl Cache {
             let bearer = bearer.clone();
             let pool = ArcSwapOption::empty();
             let record = ArcSwapOption::empty();
-            Ok(Box::new(Agent { checks, plans, config, bearer, pool, record }) as _)
+            let overdue_ms = AtomicU64::default();
+            Ok(Box::new(Agent { checks, plans, config, bearer, pool, record, overdue_ms }) as _)
         });
         Ok(self.with_neighbours(agents.collect::<Result<_, _>>()?))
     }
@@ -142,6 +146,7 @@ struct Agent {
     pool: ArcSwapOption<Pool>,
     /// That of the history from which it answered last.
     record: ArcSwapOption<FoundingRecord>,
+    overdue_ms: AtomicU64,
 }
 
 struct Route {
@@ -200,6 +205,10 @@ impl Neighbour for Agent {
         let record = self.record.load();
         record.as_ref().is_some_and(|it| it.history == history && it.replaces.contains(&earlier))
     }
+
+    fn says_overdue_ms(&self) -> u64 {
+        self.overdue_ms.load(Relaxed)
+    }
 }
 
 impl Agent {
@@ -255,6 +264,9 @@ impl Agent {
             let problem: Value = serde_json::from_slice(&body).unwrap_or_default();
             let detail = problem["detail"].as_str().unwrap_or("this is no agent");
             if detail == Refusal::ExpiryOverdue.to_string() {
+                let said = response.headers().get(OVERDUE_HEADER);
+                let overdue_ms = said.and_then(|it| it.to_str().ok()?.parse().ok());
+                self.overdue_ms.store(overdue_ms.unwrap_or(0), Relaxed);
                 return Err(Refusal::ExpiryOverdue.into());
             }
             if problem["type"] == "too_large" {

@@ -63,3 +63,6 @@ pub use private::{PrivateCache, PrivateConfig, PrivateError};
 
 /// Marks a request to a neighbour, whose decision log then does not count the check a second time.
 pub const FALLBACK_HEADER: &str = "inforce-fallback";
+
+/// On an agent's refusal: how far past its time the last expiry is that it refused a check for.
+pub const OVERDUE_HEADER: &str = "inforce-overdue-ms";

@@ -168,11 +168,12 @@ async fn without_a_leader_only_checks_that_an_overdue_expiry_would_change_are_re
         for question in [json!(locum), blocked.clone()] {
             // A busy machine may let the lease lapse, which is another refusal, but never an answer.
             let is_overdue = async || {
+                let asked = std::time::Instant::now();
                 let reply = worker.ask(&question.to_string()).await;
                 assert_eq!(reply["decision"], "refused", "{question}");
-                reply["reason"] == "expiry_overdue"
+                reply["reason"] == "expiry_overdue" && asked.elapsed() < Duration::from_millis(500)
             };
-            eventually("the refusal names the expiry", is_overdue).await;
+            eventually("the refusal names the expiry, and does not wait for it", is_overdue).await;
         }
         assert_eq!(worker.check_waiting(&hired).await, Allow);
     }
