@@ -17,4 +17,4 @@ State: mended.
 
 **Cost.** A snapshot has one more field. The release's entry takes time for each record that it takes in.
 
-**What remains.** A new user whom no fact mentions stays out of the directory, since no line of the file could say whether creating her was the mistake. The provider can lock out 100,000 such users by id, but a read gets a 404 until it has sent her again. Nothing can know of a rename that no archive holds.
+**What remains.** [A new user whom no fact mentions](undo_hides_an_unmentioned_user.md) stays out of the directory. Nothing can know of a rename that no archive holds.

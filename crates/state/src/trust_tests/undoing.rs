@@ -141,3 +141,11 @@ fn what_root_does_not_repeat_stays_undone_and_an_unmentioned_user_can_still_be_l
     assert_eq!([bo, cy].map(|it| node.provision(&Operation::Delete(it))), [true, false]);
     assert_eq!(["bo", "cy"].map(|it| node.allows(it)), [false, true]);
 }
+
+#[test]
+#[should_panic(expected = "the provider cannot read its user")]
+fn known_issue_an_undo_hides_a_new_user_whom_no_fact_mentions() {
+    let [ana, bo] = [(); 2].map(|()| Id::random(Kind::User));
+    let node = Undo::of(ana, &[Operation::Create(bo, called("bo"))]).repeat_and_release();
+    assert!(node.state.directory.subject(bo).is_some(), "the provider cannot read its user");
+}
