@@ -2,12 +2,16 @@
 //!
 //! A name ends with its last fact. Only hashes are kept, and nothing but receipts reads them.
 
+use std::cell::LazyCell;
+
+use foldhash::HashSet;
+use inforce_api::{ADOPTABLE, DEACTIVATED};
 use inforce_index::{Edge, Id, Relation, Space};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::reads::from_user;
 use crate::sorted_map::SortedMap;
-use crate::{Edition, Ledger};
+use crate::{Edition, Ledger, Op, fold_subject};
 
 /// Once the newer half has this many hashes, the older one is forgotten.
 const HALF: usize = 250_000;
@@ -19,8 +23,12 @@ pub(crate) enum Past<'a> {
     Holder,
     /// Some fact mentioned it, and none does now.
     Mentioned(Space),
-    /// A tuple of the store with this id mentioned it. An owner may learn no more than that.
+    /// It had a tuple that can grant in the store with this id. An owner may learn of no other store.
+    HolderIn(&'a str),
+    /// A tuple of that store mentioned it otherwise.
     InStore(&'a str),
+    /// The provider has renamed or deleted a group, whose folded name this was.
+    GivenUp,
 }
 
 impl Past<'_> {
@@ -28,7 +36,9 @@ impl Past<'_> {
         let seed = match self {
             Self::Holder => u64::MAX,
             Self::Mentioned(space) => space as u64,
+            Self::HolderIn(id) => !xxh3_64(id.as_bytes()),
             Self::InStore(id) => xxh3_64(id.as_bytes()),
+            Self::GivenUp => u64::MAX - 1,
         };
         xxh3_64_with_seed(name, seed)
     }
@@ -54,6 +64,13 @@ impl FormerNames {
         self.0.iter().any(|half| half.get(hash).is_some())
     }
 
+    /// The hash that says that a group has given up `name`, if one has.
+    pub(crate) fn giving_up(&self, name: &[u8]) -> Option<u64> {
+        let name = name.starts_with(b"group/").then(|| str::from_utf8(name))?;
+        let name = fold_subject(name.ok()?);
+        self.has(Past::GivenUp, &name).then(|| Past::GivenUp.hash(name.as_bytes()))
+    }
+
     fn add(&mut self, hashes: Vec<u64>) {
         if self.0[0].len() >= HALF {
             self.0[1] = std::mem::take(&mut self.0[0]);
@@ -68,7 +85,30 @@ fn insert(half: &mut SortedMap<u64, ()>, mut hashes: Vec<u64>) {
     half.assign(&Vec::from_iter(hashes.into_iter().map(|it| (it, Some(())))), |_, _, _| ());
 }
 
+/// The names that `changes` give up, as those of a provider's rename or deletion of a group do.
+pub(crate) fn given_up_by<'a>(changes: &[Op<'a>]) -> Vec<&'a str> {
+    let mut withdrawn = HashSet::default();
+    let given_up = changes.iter().rev().filter_map(|op| match *op {
+        Op::Leave { subject, group: ADOPTABLE } => {
+            withdrawn.insert(subject);
+            None
+        }
+        Op::RevokeAll { subject } => withdrawn.take(subject),
+        _ => None,
+    });
+    given_up.collect()
+}
+
 impl Ledger {
+    /// Remembers that the provider's groups no longer have these `names`, whose past thus shows nothing.
+    pub fn give_up<'a>(&mut self, names: impl IntoIterator<Item = &'a str>) {
+        let hashes = names.into_iter().map(|it| Past::GivenUp.hash(fold_subject(it).as_bytes()));
+        let hashes = Vec::from_iter(hashes);
+        if self.edition >= Edition::Third && !hashes.is_empty() {
+            self.former.add(hashes);
+        }
+    }
+
     /// Remembers who had the `removed` edges, and the names that `end` with them.
     pub(crate) fn remember(&mut self, removed: impl Iterator<Item = Edge>, end: &[(Space, Id)]) {
         // A node that starts from an earlier release's snapshot would remember less than the others.
@@ -79,21 +119,29 @@ impl Ledger {
         let mut buffer = Vec::new();
         let mut hashes = Vec::with_capacity(2 * end.len());
         let mut note = |past: Past<'_>, space, id| {
-            hashes.extend(view.name_in(space, id, &mut buffer).map(|name| past.hash(name)));
+            let Some(name) = view.name_in(space, id, &mut buffer) else { return };
+            hashes.push(past.hash(name));
+            // Or that would be forgotten before what the name has held.
+            if matches!(past, Past::Mentioned(Space::Subject)) {
+                hashes.extend(self.former.giving_up(name));
+            }
         };
         end.iter().for_each(|&(space, id)| note(Past::Mentioned(space), space, id));
+        let lock = LazyCell::new(|| view.id(Space::Subject, DEACTIVATED));
         let mut last_holder = None;
         for edge in removed {
             let is_held = match edge.relation {
-                Relation::Grants | Relation::Groups => true,
+                Relation::Grants => true,
+                Relation::Groups => Some(edge.to) != *lock,
                 Relation::Objects | Relation::Usersets => {
                     let label = self.stores.labels.get(&edge.to.0);
                     let Some(label) = label.filter(|it| !it.is_dead && !it.is_shared()) else {
                         continue;
                     };
-                    for id in [edge.from, edge.action] {
-                        note(Past::InStore(&label.store), Space::Subject, id);
-                    }
+                    let Edge { from: user, action: object, .. } = from_user(edge);
+                    let of_user = if label.can_grant { Past::HolderIn } else { Past::InStore };
+                    note(of_user(&label.store), Space::Subject, user);
+                    note(Past::InStore(&label.store), Space::Subject, object);
                     label.can_grant
                 }
                 _ => false,

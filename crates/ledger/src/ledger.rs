@@ -13,7 +13,7 @@ use crate::batch::Batch;
 use crate::case::CaseIndex;
 use crate::clock::LogClock;
 use crate::expiries::Expiries;
-use crate::former::FormerNames;
+use crate::former::{FormerNames, given_up_by};
 use crate::fuel::{FUEL_PER_EDGE, Fuel};
 use crate::idempotency::{Attempt, FirstOutcome, IdempotencyTable, Key};
 use crate::index::Index;
@@ -300,6 +300,7 @@ impl Ledger {
         let finished = batch.finish_with(&steps);
         before(self);
         self.stores = stores;
+        self.give_up(given_up_by(&request.changes));
         Ok(Some((self.conclude(Ok(attempt)), self.publish(finished)?)))
     }
 

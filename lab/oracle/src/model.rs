@@ -127,11 +127,26 @@ impl Model {
 
     /// The kinds of tuple that some relation reaches through an odd number of `but not`s.
     pub(crate) fn denying_labels(&self) -> BTreeSet<Label> {
+        self.reach(self.definitions.keys(), true).0
+    }
+
+    /// Those that can give a relation which nothing subtracts.
+    pub(crate) fn granting_labels(&self) -> BTreeSet<Label> {
+        let (_, read) = self.reach(self.definitions.keys(), true);
+        let is_permission = |&&key: &&Key| !read.contains(&Reading { key, is_subtracted: true });
+        self.reach(self.definitions.keys().filter(is_permission), false).0
+    }
+
+    /// The kinds of tuple that the `starts` lead to and have `subtracted` or not, and all their readings.
+    fn reach<'a>(
+        &self,
+        starts: impl Iterator<Item = &'a Key>,
+        subtracted: bool,
+    ) -> (BTreeSet<Label>, BTreeSet<Reading>) {
         let mut labels = BTreeSet::new();
         let mut seen = BTreeSet::new();
-        let mut unvisited = Vec::from_iter(
-            self.definitions.keys().map(|&key| Reading { key, is_subtracted: false }),
-        );
+        let mut unvisited =
+            Vec::from_iter(starts.map(|&key| Reading { key, is_subtracted: false }));
         while let Some(reading @ Reading { key, .. }) = unvisited.pop() {
             let Some(definition) = self.definitions.get(&key).filter(|_| seen.insert(reading))
             else {
@@ -139,11 +154,11 @@ impl Model {
             };
             definition.rule.each_leaf(reading.is_subtracted, &mut |leaf, is_subtracted| {
                 let (read, onward) = self.reads(key, leaf);
-                labels.extend(read.into_iter().filter(|_| is_subtracted));
+                labels.extend(read.into_iter().filter(|_| is_subtracted == subtracted));
                 unvisited.extend(onward.into_iter().map(|key| Reading { key, is_subtracted }));
             });
         }
-        labels
+        (labels, seen)
     }
 
     /// The kinds of tuple that a `leaf` of `key`'s rule reads, and the relations that it leads to.

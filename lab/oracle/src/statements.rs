@@ -15,6 +15,7 @@ mod previews;
 mod receipts;
 mod records;
 mod verdicts;
+mod vouching;
 
 use std::fmt::Debug;
 

@@ -7,6 +7,7 @@ use inforce_index::{Id, Relation, Space};
 use super::STEPS;
 use super::claims::{Claim, Intent, select};
 use super::overlay::Overlay;
+use super::strangers::Evidence;
 use crate::Op;
 use crate::safeguards::is_vacated;
 use crate::suspensions::covered;
@@ -22,15 +23,10 @@ struct Census<'a> {
     has_met_team: bool,
 }
 
-/// Settles each suspension that was followed down to people, and to nothing but people. The `known`
-/// names are people whatever they hold.
-pub(super) fn count_people(
-    state: &Overlay<'_>,
-    known: &HashSet<String>,
-    claims: &mut [Claim],
-    receipt: &mut Receipt,
-) {
-    state.allow_steps(STEPS + STEPS_PER_CHANGE * claims.len());
+/// Settles each suspension that was followed down to people, and to nothing but people.
+pub(super) fn count_people(evidence: &Evidence<'_>, claims: &mut [Claim], receipt: &mut Receipt) {
+    let Evidence { states: states @ [_, state], people: known, .. } = *evidence;
+    states.iter().for_each(|it| it.allow_steps(STEPS + STEPS_PER_CHANGE * claims.len()));
     let mut census = Census { state, seen: HashSet::default(), people: 0, has_met_team: false };
     let mut reached_somebody = HashSet::default();
     for claim in select(state, claims, |it| matches!(it, Intent::Suspend(_))) {
@@ -44,7 +40,12 @@ pub(super) fn count_people(
             state.holds_more_than_blocks(subject)
                 || state.other_spellings(subject).any(|it| state.holds_more_than_blocks(it))
         };
-        let is_person = || (holds_anything() || is_known()) && !is_team(state, subject);
+        let has_held = || {
+            let name = state.name(Space::Subject, subject);
+            !name.contains(['/', ':']) && evidence.was_holder(&name)
+        };
+        let is_person =
+            || (holds_anything() || is_known() || has_held()) && !is_team(state, subject);
         let is_somebody = has_members || is_person();
         let is_complete = match is_suspended && is_somebody {
             true => census.count_under(subject),
@@ -77,14 +78,11 @@ pub(super) fn loser<'a>(op: &Op<'a>) -> Option<&'a str> {
     }
 }
 
-/// Reports each `revoke_all` of a name that held nothing, and each other removal that found nothing
-/// under a renamed user's old name. The `known` names are people whatever they hold.
-pub(super) fn find_nobodies(
-    before: &Overlay<'_>,
-    known: &HashSet<String>,
-    ops: &[Op<'_>],
-    receipt: &mut Receipt,
-) {
+/// Reports each `revoke_all` of a name that never held anything, and each other removal that found nothing
+/// under a renamed user's old name.
+pub(super) fn find_nobodies(evidence: &Evidence<'_>, ops: &[Op<'_>], receipt: &mut Receipt) {
+    let Evidence { states: [before, _], people: known, .. } = *evidence;
+    before.allow_steps(STEPS + super::STEPS_PER_CHANGE * ops.len());
     let view = before.before;
     // A tombstone shows that the name was somebody's.
     let is_held =
@@ -96,6 +94,7 @@ pub(super) fn find_nobodies(
         match op {
             Op::Suspend { .. } => false,
             _ if covered(name).any(|it| known.contains(&*it)) => false,
+            Op::RevokeAll { .. } if evidence.was_holder(name) => false,
             Op::RevokeAll { .. } => !ids().any(is_held),
             _ => ids().any(|it| is_vacated(view, it)) && ids().all(|it| !is_held(it)),
         }

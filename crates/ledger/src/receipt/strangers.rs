@@ -1,7 +1,11 @@
 //! Finds the removals, lock-outs and blocks whose names nothing shows to be anybody's or anything's.
 //!
 //! That takes no guess at what was meant. A block, a suspension or a deactivation shows nothing, since
-//! a mistake or a rename leaves those under a name that is nobody's.
+//! a mistake or a rename leaves those under a name that is nobody's. Nor does the past of a name that the
+//! provider has given up.
+
+use std::borrow::Cow;
+use std::iter::successors;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::{DEACTIVATED, Receipt};
@@ -52,12 +56,15 @@ impl Evidence<'_> {
             Op::RevokeAll { subject } => self.is_somebody(subject),
             Op::WriteTuple { tuple, tombstone: false, .. } => {
                 // A block may come before anything else mentions its object.
-                !self.states[1].is_block(tuple) || self.is_user(tuple, true)
+                !self.states[1].is_block(tuple)
+                    || (self.is_user(tuple) && !self.is_on_abandoned(tuple))
             }
             Op::DeleteTuple { tuple, .. } => {
                 has_changed()
                     || self.stood(tuple)
-                    || (self.is_user(tuple, false) && self.is_object(tuple))
+                    || ((self.is_user(tuple) || self.was_user(tuple))
+                        && self.is_object(tuple)
+                        && !self.is_on_abandoned(tuple))
             }
             Op::Revoke { grant } if !has_changed() => {
                 self.is_somebody(grant.subject)
@@ -65,7 +72,9 @@ impl Evidence<'_> {
                     && self.is_something(Space::Resource, grant.resource)
             }
             Op::Leave { subject, group } if !has_changed() => {
-                self.is_somebody(subject) && self.is_something(Space::Subject, group)
+                self.is_somebody(subject)
+                    && self.is_something(Space::Subject, group)
+                    && !self.is_abandoned(group)
             }
             Op::UnsetParent { resource, parent } if !has_changed() => {
                 [resource, parent].into_iter().all(|it| self.is_something(Space::Resource, it))
@@ -78,47 +87,94 @@ impl Evidence<'_> {
     fn is_somebody(&self, name: &str) -> bool {
         let view = self.states[0].before;
         let is_confined = self.states[0].stores.is_confined;
-        let holds = |id| self.states.iter().any(|it| it.holds_more_than_blocks(id));
-        let is_deactivated = |id| {
-            let lock = view.id(Space::Subject, DEACTIVATED);
-            lock.is_some_and(|it| view.contains(Edge::link(Relation::Groups, id, it)))
-        };
-        spellings(name).any(|name| {
+        let is_present = |name: Cow<'_, str>| {
             let id = self.states[1].known(Space::Subject, &name);
-            // Unless it is one of the `people`, the provider has renamed or deleted its user.
-            let is_given_up =
-                || others_called(view, &name).into_iter().chain(id).any(is_deactivated);
-            let was_somebody = || {
-                self.former.has(Past::Holder, &name)
-                    || is_person(view, &name)
-                    || self.is_more_than_denied(&name)
-            };
-            id.is_some_and(|it| holds(it) || self.has_members(it))
+            // A rename can leave tombstones on a group's old name.
+            let is_group = |id| self.has_members(id) && !self.is_abandoned(&name);
+            id.is_some_and(|it| self.holds(it) || is_group(it))
                 || (!is_confined
                     && (self.people.contains(&*name)
-                        || (was_somebody() && !is_given_up())
-                        || others_called(view, &name).into_iter().any(holds)))
+                        || (is_person(view, &name) && !self.is_given_up(&name))
+                        || others_called(view, &name).into_iter().any(|it| self.holds(it))))
+        };
+        spellings(name).any(is_present) || self.was_holder(name)
+    }
+
+    fn holds(&self, subject: Id) -> bool {
+        self.states.iter().any(|it| it.holds_more_than_blocks(subject))
+    }
+
+    /// Whether `name` has had something to lose, and has not gone on under another name.
+    pub(super) fn was_holder(&self, name: &str) -> bool {
+        let Overlay { before, stores, .. } = *self.states[0];
+        let has_held = |name: Cow<'_, str>| {
+            self.former.has(Past::Holder, &name)
+                || before.id(Space::Subject, &name).is_some_and(|it| self.stores_holding(it))
+        };
+        !stores.is_confined && spellings(name).any(has_held) && !self.is_given_up(name)
+    }
+
+    /// Whether the index stores anything that `subject` has had to lose. A tombstone is never
+    /// remembered, and a fact that has ended only once it is swept.
+    fn stores_holding(&self, subject: Id) -> bool {
+        let state = self.states[0];
+        let lock = state.known(Space::Subject, DEACTIVATED);
+        let is_committed = state.before.is_committed();
+        let sets = [Relation::Grants, Relation::Groups, Relation::Objects, Relation::Shares];
+        sets.into_iter().filter(|&it| state.can_read(it)).any(|relation| {
+            let view = if relation == Relation::Shares { state.reverse() } else { state.before };
+            let target_from = |to| {
+                let stored = view.lifetimes_from(Edge::link(relation, subject, Id(to)));
+                let mut stored = stored.take_while(|_| state.step());
+                Some(stored.find(|it| it.1.before.or(it.1.side(is_committed)).is_some())?.0.to)
+            };
+            successors(target_from(0), |it| target_from(it.0 + 1)).any(|to| match relation {
+                Relation::Grants => true,
+                Relation::Groups => Some(to) != lock,
+                _ => state.stores.labels.get(&to.0).is_some_and(|it| it.can_grant),
+            })
         })
     }
 
-    /// Whether `name` has been in use, and not just by a denial that stands. That is so before its facts
-    /// are swept, which is when they are remembered, as well as afterwards.
-    fn is_more_than_denied(&self, name: &str) -> bool {
+    /// Whether the provider has renamed or deleted whoever had `name`, unless it is one of the `people`.
+    fn is_given_up(&self, name: &str) -> bool {
         let view = self.states[0].before;
-        let Some(id) = view.id(Space::Subject, name) else {
-            return self.former.has(Past::Mentioned(Space::Subject), name);
-        };
-        let has = |relation| view.edges(relation, id).next().is_some();
-        let is_offboarded =
-            || self.states[0].edges(Relation::Objects, id).any(|it| view.contains(it.tombstone()));
-        !(has(Relation::Objects) || has(Relation::Suspended) || self.has_shares(id))
-            || is_offboarded()
+        let lock = view.id(Space::Subject, DEACTIVATED);
+        spellings(name).any(|name| {
+            let is_deactivated = |lock| {
+                let ids = others_called(view, &name).into_iter();
+                let mut ids = ids.chain(view.id(Space::Subject, &name));
+                ids.any(|it| view.contains(Edge::link(Relation::Groups, it, lock)))
+            };
+            self.former.giving_up(name.as_bytes()).is_some() || lock.is_some_and(is_deactivated)
+        })
     }
 
-    fn has_shares(&self, subject: Id) -> bool {
-        let before = self.states[0];
-        before.can_read(Relation::Shares)
-            && before.edges(Relation::Shares, subject).next().is_some()
+    /// Whether `name` has been given up, and nothing but denials has used it since.
+    fn is_abandoned(&self, name: &str) -> bool {
+        let has_users = |state: &Overlay<'_>, id| {
+            let is_shown = |label: &Id| {
+                !state.stores.labels[&label.0].denies_at_home
+                    && state.stores.readers(*label).next().is_some()
+            };
+            let sets = [Relation::Users, Relation::Usersets].into_iter();
+            let sets = sets.filter(|&it| state.can_read(it));
+            let mut tuples = sets.flat_map(|it| state.tuples_if(it, id, is_shown));
+            (state.can_read(Relation::Members)
+                && state.edges(Relation::Members, id).next().is_some())
+                || tuples.any(|it| !state.contains(it.at_home().tombstone()))
+        };
+        let is_in_use = |name: Cow<'_, str>| {
+            self.people.contains(&*name)
+                || self.states[1].known(Space::Subject, &name).is_some_and(|id| {
+                    self.holds(id) || self.states.iter().any(|it| has_users(it, id))
+                })
+        };
+        self.is_given_up(name) && !spellings(name).any(is_in_use)
+    }
+
+    fn is_on_abandoned(&self, key: TupleKey<'_>) -> bool {
+        may_be_provided(key.object) && self.is_abandoned(key.object)
     }
 
     fn has_members(&self, group: Id) -> bool {
@@ -144,18 +200,25 @@ impl Evidence<'_> {
         })
     }
 
-    /// Deleting a mistaken block can be repeated too, so that takes less than to be `blocked`.
-    fn is_user(&self, key: TupleKey<'_>, blocked: bool) -> bool {
-        let Ok(user) = User::parse(key.user) else { return false };
-        let name = user.object.subject();
-        user.is_wildcard() || self.is_somebody(&name) || (!blocked && self.was_in(key.store, &name))
+    fn is_user(&self, key: TupleKey<'_>) -> bool {
+        User::parse(key.user)
+            .is_ok_and(|it| it.is_wildcard() || self.is_somebody(&it.object.subject()))
+    }
+
+    /// Whether the store itself has had that user. Deleting a mistaken block can be repeated too.
+    fn was_user(&self, key: TupleKey<'_>) -> bool {
+        let Ok(name) = User::parse(key.user).map(|it| it.object.subject()) else { return false };
+        let Overlay { before, stores, .. } = *self.states[1];
+        let only_denies =
+            stores.home(before, key).is_some_and(|it| !stores.labels[&it.label.0].can_grant);
+        self.was_in(key.store, &name, only_denies) && !self.is_abandoned(&name)
     }
 
     fn is_object(&self, key: TupleKey<'_>) -> bool {
         let state = self.states[1];
         let Ok(name) = key.parse().map(|it| it.object.subject()) else { return false };
         let is_shown = |id| state.stores.shows_subject(&name, |it| state.labels(it, id));
-        self.was_in(key.store, &name)
+        self.was_in(key.store, &name, true)
             || match state.stores.is_confined {
                 true => state.known(Space::Subject, &name).is_some_and(is_shown),
                 false => self.is_something(Space::Subject, &name),
@@ -169,8 +232,16 @@ impl Evidence<'_> {
         edge.is_some_and(|it| before.contains(it))
     }
 
-    fn was_in(&self, store: &str, name: &str) -> bool {
-        let store = self.states[0].stores.find(store);
-        store.is_some_and(|it| self.former.has(Past::InStore(&it.id), name))
+    /// Whether `name` has held a tuple of `store`, or with `in_any_way` has been in one.
+    fn was_in(&self, store: &str, name: &str, in_any_way: bool) -> bool {
+        self.states[0].stores.find(store).is_some_and(|it| {
+            (in_any_way && self.former.has(Past::InStore(&it.id), name))
+                || self.former.has(Past::HolderIn(&it.id), name)
+        })
     }
+}
+
+/// Whether an `object` is of a type that the identity provider has.
+fn may_be_provided(object: &str) -> bool {
+    object.starts_with("user:") || object.starts_with("group:")
 }

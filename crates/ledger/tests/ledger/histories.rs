@@ -14,7 +14,7 @@ use inforce_index::Delta;
 use inforce_ledger::{Ledger, Pin, Request};
 use rand::prelude::*;
 
-use crate::receipts::assert_receipt;
+use crate::receipts::{Past, assert_receipt};
 use crate::reference::{Links, Model, above};
 use crate::replica::Replica;
 
@@ -75,6 +75,7 @@ struct History {
     sent: Vec<WriteRequest>,
     receipts: Vec<Receipt>,
     model: Model,
+    past: Past,
     ledger: Ledger,
     /// Keeps being replaced by its own snapshot, and must still choose the same ids.
     restored: Ledger,
@@ -90,6 +91,7 @@ impl History {
             sent: Vec::new(),
             receipts: Vec::new(),
             model: Model::default(),
+            past: Past::default(),
             cache: Replica::of(&ledger.pin()),
             ledger,
             restored: Ledger::new().unwrap(),
@@ -114,6 +116,7 @@ impl History {
     }
 
     fn append(&mut self) -> Delta {
+        self.past.note(&self.model);
         self.now += self.random.random_range(0..4);
         let at = self.ledger.position().next();
         let now = self.now as u64;
@@ -142,7 +145,7 @@ impl History {
             let changes = Request::decode(&logged).unwrap().changes;
             let [receipt, again] = receipts.map(|baseline| baseline.receipt(&changes, now));
             assert_eq!(receipt, again, "a restored node gave another receipt");
-            assert_receipt(&before, &request.changes, self.now, &receipt);
+            assert_receipt(&self.past, &before, &request.changes, self.now, &receipt);
             self.receipts.push(receipt);
             deltas
         };

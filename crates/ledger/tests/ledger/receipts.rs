@@ -8,8 +8,39 @@ use inforce_ledger::{Ledger, Request};
 use crate::histories::assert_reason;
 use crate::reference::{Links, Model, above};
 
+/// The names that facts have had, up to now.
+#[derive(Default)]
+pub(crate) struct Past {
+    /// Those that had a grant or a group.
+    holders: BTreeSet<Name>,
+    subjects: BTreeSet<Name>,
+    actions: BTreeSet<Name>,
+    resources: BTreeSet<Name>,
+}
+
+impl Past {
+    pub(crate) fn note(&mut self, model: &Model) {
+        let both = |links: &Links| links.clone().into_iter().flat_map(<[Name; 2]>::from);
+        for Grant { subject, action, resource } in model.grants.keys().cloned() {
+            self.holders.insert(subject);
+            self.actions.insert(action);
+            self.resources.insert(resource);
+        }
+        self.holders.extend(model.groups.iter().map(|it| it.0.clone()));
+        self.subjects.extend(both(&model.groups).chain(&self.holders | &model.suspended));
+        self.actions.extend(both(&model.roles));
+        self.resources.extend(both(&model.parents));
+    }
+}
+
 /// Compares `receipt` with what `changes` do to the model `before`.
-pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, receipt: &Receipt) {
+pub(crate) fn assert_receipt(
+    past: &Past,
+    before: &Model,
+    changes: &[Change],
+    now: i64,
+    receipt: &Receipt,
+) {
     let mut after = before.facts();
     let mut unchanged = Vec::new();
     let mut kept_out = Vec::new();
@@ -44,7 +75,7 @@ pub(crate) fn assert_receipt(before: &Model, changes: &[Change], now: i64, recei
         }
     }
     assert_eq!((allowed.next(), denied.next()), (None, None), "{changes:?}");
-    assert_people(before, &after, changes, receipt);
+    assert_people(past, before, &after, changes, receipt);
 }
 
 /// Only a role that loses an action is unchecked, since the world is too small for any bound.
@@ -112,22 +143,21 @@ fn admitted(change: &Change, now: i64) -> Option<&Name> {
     }
 }
 
-fn assert_people(before: &Model, after: &Model, changes: &[Change], receipt: &Receipt) {
+fn assert_people(
+    past: &Past,
+    before: &Model,
+    after: &Model,
+    changes: &[Change],
+    receipt: &Receipt,
+) {
     let mut known: BTreeSet<_> = after.grants.keys().map(|grant| &grant.subject).collect();
     known.extend(after.groups.iter().flat_map(|(member, group)| [member, group]));
+    known.extend(past.holders.iter().filter(|it| !it.contains('/')));
     let mut suspended = None;
     let mut nobody = Vec::new();
     for (index, change) in (0..).zip(changes) {
-        if let Change::RevokeAll { subject } = change {
-            let held = before.grants.keys().any(|it| it.subject == *subject)
-                || before.groups.iter().any(|it| it.0 == *subject && *it.1 != *DEACTIVATED);
-            nobody.extend((!held && receipt.unchanged.contains(&index)).then_some(index));
-        }
-        // Which names have been in use is not in the model, so it bounds what may be called unknown.
-        let is_reported = receipt.reached_nobody.contains(&index) && !nobody.contains(&index);
-        nobody.extend(
-            (is_reported && may_be_unknown(before, change, index, receipt)).then_some(index),
-        );
+        let has_changed = !receipt.unchanged.contains(&index);
+        nobody.extend((!is_known(past, [before, after], change, has_changed)).then_some(index));
         let Change::Suspend { subject } = change else { continue };
         suspended.get_or_insert(BTreeSet::new()).extend(after.suspended.get(subject).cloned());
         nobody.extend(
@@ -141,25 +171,29 @@ fn assert_people(before: &Model, after: &Model, changes: &[Change], receipt: &Re
     assert_eq!(receipt.reached_nobody, nobody, "{changes:?}");
 }
 
-/// Whether a removal has a name that no fact had `before` in that place, and took nothing that stood.
-fn may_be_unknown(before: &Model, change: &Change, index: u32, receipt: &Receipt) -> bool {
-    let grants = || before.grants.keys();
-    let holds = |name: &Name| {
-        grants().any(|it| it.subject == *name)
-            || before.groups.iter().any(|it| it.0 == *name && *it.1 != *DEACTIVATED)
+/// Whether something vouches for each name of a removal.
+fn is_known(past: &Past, states: [&Model; 2], change: &Change, has_changed: bool) -> bool {
+    let is_somebody = |name: &Name| {
+        past.holders.contains(name)
+            || states.iter().any(|it| {
+                it.grants.keys().any(|it| it.subject == *name)
+                    || it.groups.iter().any(|it| it.0 == *name || it.1 == *name)
+            })
     };
-    let is_in = |links: &Links, name: &Name| links.iter().any(|it| it.0 == *name || it.1 == *name);
-    let is_resource =
-        |name| grants().any(|it| &it.resource == name) || is_in(&before.parents, name);
     match change {
-        Change::RevokeAll { subject } => !holds(subject),
-        _ if !receipt.unchanged.contains(&index) => false,
+        Change::RevokeAll { subject } if has_changed => is_somebody(subject),
+        Change::RevokeAll { subject } => past.holders.contains(subject),
+        _ if has_changed => true,
         Change::Revoke { subject, action, resource } => {
-            !(holds(subject) && grants().any(|it| it.action == *action) && is_resource(resource))
+            is_somebody(subject)
+                && past.actions.contains(action)
+                && past.resources.contains(resource)
         }
-        Change::Leave { subject, group } => !(holds(subject) && is_in(&before.groups, group)),
-        Change::UnsetParent { resource, parent } => !(is_resource(resource) && is_resource(parent)),
-        _ => false,
+        Change::Leave { subject, group } => is_somebody(subject) && past.subjects.contains(group),
+        Change::UnsetParent { resource, parent } => {
+            past.resources.contains(resource) && past.resources.contains(parent)
+        }
+        _ => true,
     }
 }
 

@@ -10,6 +10,7 @@
 use std::cell::LazyCell;
 use std::collections::HashSet;
 
+use imbl::ordmap::DiffItem;
 use inforce_api::{Change, DEACTIVATED, Name};
 use inforce_ledger::{Hazard, Ledger, Objection, Op, also_covered, fold_subject};
 
@@ -29,6 +30,17 @@ impl Directory {
         let mut names = Vec::from_iter(subjects.flatten().cloned());
         names.dedup();
         names
+    }
+
+    /// The names that groups had `before`, and have lost by a rename or a deletion.
+    pub fn names_given_up<'a>(&'a self, before: &'a Self) -> impl Iterator<Item = &'a str> {
+        before.all(Kind::Group).diff(self.all(Kind::Group)).filter_map(|item| match item {
+            DiffItem::Update { old: (_, old), new: (_, new) } => {
+                (old.subject != new.subject).then_some(old.subject.as_str())
+            }
+            DiffItem::Remove(_, old) => Some(old.subject.as_str()),
+            DiffItem::Add(..) => None,
+        })
     }
 
     /// Whether all the spellings of a present or former user's `name` are one person, once `ledger` and

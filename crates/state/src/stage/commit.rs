@@ -195,6 +195,9 @@ impl State {
         }
         let staged = self.staging.as_mut().and_then(|it| it.directory.as_mut());
         if let Some(staged) = staged.filter(|_| outcome == Outcome::Applied) {
+            if matches!(judgement, Judgement::Provision { .. }) {
+                self.ledger.give_up(staged.names_given_up(&self.directory));
+            }
             std::mem::swap(&mut self.directory, staged);
         }
         Ok(outcome)

@@ -384,10 +384,8 @@ impl Scene<'_> {
         self.coverage.note_if(said > 0, Seen::PeopleReached);
         if !receipt.reached_nobody.is_empty() {
             self.coverage.note(Seen::ReachedNobody);
-            ensure!(
-                least == 0 || self.has_nothing_to_lose(name.entity),
-                "it has locked somebody out"
-            );
+            let is_somebody = self.is_somebody(name.entity);
+            ensure!(least == 0 || !is_somebody, "it has locked somebody out");
             let is_user = name.entity.kind() == Type::User
                 && self.after.world.provisioned.contains(&name.entity);
             ensure!(!is_user, "{name} is one of the provider's users, whatever they hold");

@@ -9,7 +9,7 @@ use serde_json::json;
 use super::Scene;
 use crate::coverage::Seen;
 use crate::model::{Label, Rule};
-use crate::names::{Entity, Link, Name, Relation, StoreName, Tuple, Type, User};
+use crate::names::{Entity, Link, Relation, StoreName, Tuple, Type, User};
 use crate::step::{Change, NewTuple, Request};
 use crate::world::{Check, Context, Truth, Venue, World};
 
@@ -22,7 +22,8 @@ impl Scene<'_> {
             self.coverage.note(if is_model { Seen::ModelLetIn } else { Seen::RemovalLetIn });
         }
         if let [change] = changes {
-            ensure!(!is_verified || !self.takes_from_stranger(change), "`{change}` is verified");
+            let misses = self.takes_from_stranger(change, receipt.changed == 0);
+            ensure!(!(is_verified && misses), "`{change}` is verified, and names nobody");
         }
         if let Some(check) = self.left_by_pinning(changes) {
             ensure!(!is_verified, "it is verified, and {check} is still allowed");
@@ -77,111 +78,9 @@ impl Scene<'_> {
         })
     }
 
-    fn offboards_nobody(&self, change: &Change) -> bool {
-        matches!(*change, Change::RevokeAll(name) if self.is_nobody(name))
-    }
-
-    /// Whether `name` held nothing but a deactivation, and was none of the provider's users.
-    fn is_nobody(&self, name: Name) -> bool {
-        let world = &self.before.world;
-        let memberships =
-            world.memberships.iter().filter(|it| it.above != Entity::Deactivated.plain());
-        let users = world.stores.values().flat_map(|it| it.tuples.keys()).map(|it| it.user);
-        let mut holders =
-            (world.grants.keys().map(|it| it.subject)).chain(memberships.map(|it| it.below)).chain(
-                users.filter(|it| !matches!(it, User::Members(_))).filter_map(|it| it.subject()),
-            );
-        let is_user = name.entity.kind() == Type::User && world.provisioned.contains(&name.entity);
-        !is_user && !holders.any(|it| name.covers(it))
-    }
-
-    /// Whether `entity` was none of the provider's users, and had only tuples that can deny.
-    pub(super) fn has_nothing_to_lose(&self, entity: Entity) -> bool {
-        let world = &self.before.world;
-        let groups = world.memberships.iter().filter(|it| it.above != Entity::Deactivated.plain());
-        let mut holders = world.grants.keys().map(|it| it.subject).chain(groups.map(|it| it.below));
-        let is_user = entity.kind() == Type::User && world.provisioned.contains(&entity);
-        let has_tuple = world.stores.values().any(|store| {
-            store.live_tuples().any(|it| it.0.user == User::One(entity) && !store.can_deny(it.0))
-        });
-        !is_user && !has_tuple && !holders.any(|it| it.entity == entity)
-    }
-
-    /// Whether facts that stand have each name of a removal in the same place, and give its subject something.
-    fn has_known_names(&self, change: &Change) -> bool {
-        let world = &self.before.world;
-        match *change {
-            Change::Revoke(grant) => {
-                world.grants.keys().any(|it| it.subject == grant.subject)
-                    && world.grants.keys().any(|it| it.action == grant.action)
-                    && world.grants.keys().any(|it| it.resource == grant.resource)
-            }
-            Change::Leave(link) | Change::UnsetParent(link) => {
-                let all =
-                    if let Change::Leave(_) = change { &world.memberships } else { &world.parents };
-                all.iter()
-                    .any(|it| it.below == link.below && it.above.entity != Entity::Deactivated)
-                    && all.iter().any(|it| it.above == link.above)
-            }
-            Change::DeleteTuple(store, tuple) => {
-                let store = &world.stores[&store];
-                // A group is nobody while it has no members.
-                matches!(tuple.user, User::One(_))
-                    && store
-                        .live_tuples()
-                        .any(|it| it.0.user == tuple.user && !store.can_deny(it.0))
-                    && store.live_tuples().any(|it| it.0.object == tuple.object)
-            }
-            _ => true,
-        }
-    }
-
-    /// Whether a removal names a fact that once stood, and no name that the provider has given up.
-    fn is_repeat(&self, change: &Change) -> bool {
-        let subject = change.mentions().subjects.first().copied();
-        let mut memberships = self.before.world.memberships.iter();
-        !memberships
-            .any(|it| Some(it.below.entity) == subject && it.above.entity == Entity::Deactivated)
-            && self.earlier_worlds().any(|it| {
-                it.facts_beyond(&World::default()).any(|it| it.to_string() == change.to_string())
-            })
-    }
-
-    /// Whether `change` takes from a user whom nothing has ever shown to be anybody.
-    fn takes_from_stranger(&self, change: &Change) -> bool {
-        let entity = match *change {
-            Change::Revoke(grant) => grant.subject.entity,
-            Change::Leave(link) if link.above.entity != Entity::Deactivated => link.below.entity,
-            Change::DeleteTuple(_, Tuple { user: User::One(entity), .. }) => entity,
-            _ => return false,
-        };
-        let steps = &self.moments[..self.moments.len() - 1];
-        entity.kind() == Type::User && steps.iter().all(|it| !it.step.mentions(entity))
-    }
-
-    fn earlier_worlds(&self) -> impl Iterator<Item = &World> {
-        self.moments.iter().rev().skip(1).map(|it| &it.world)
-    }
-
     /// Whether something true of this world justifies that the `nth` change is `unverified`.
     fn has_cause(&self, changes: &[Change], nth: u32, receipt: &Receipt) -> bool {
         let change = &changes[nth as usize];
-        let names_nobody = || match *change {
-            // The statement on the people reached judges that.
-            Change::Suspend(_) => true,
-            Change::RevokeAll(name) => {
-                self.is_nobody(name) || self.has_nothing_to_lose(name.entity)
-            }
-            Change::WriteTuple(new) => {
-                self.after.world.stores[&new.store].can_deny(new.tuple)
-                    && new.tuple.user.entity().is_some_and(|it| self.has_nothing_to_lose(it))
-            }
-            _ => {
-                receipt.unchanged.contains(&nth)
-                    && !self.is_repeat(change)
-                    && !self.has_known_names(change)
-            }
-        };
         // A finding that names its check has been held to the truth already, as each miss will be.
         let lifted = receipt.now_allowed.iter().find(|it| it.change == nth);
         lifted.is_some_and(|it| match it.because {
@@ -189,7 +88,8 @@ impl Scene<'_> {
             Some(Because::Excluded { .. }) => self.may_drop_restriction(change),
             _ => self.frees(changes, nth) || self.shortens_block(change),
         }) || receipt.missed.iter().any(|it| it.change == nth)
-            || (receipt.reached_nobody.contains(&nth) && names_nobody())
+            || (receipt.reached_nobody.contains(&nth)
+                && self.may_name_nobody(change, receipt.unchanged.contains(&nth)))
             || receipt.unseen.iter().any(|it| it.change == nth && self.has_other_models(&it.store))
             || (receipt.unchecked.contains(&nth) && self.cannot_be_checked(change))
     }

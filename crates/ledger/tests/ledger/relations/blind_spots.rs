@@ -247,13 +247,23 @@ fn known_issue_offboarding_a_user_with_many_tuples_is_unverified() {
 }
 
 #[test]
-#[should_panic(expected = "a mistake has made its name somebody's")]
-fn known_issue_a_misspelt_block_is_verified_once_it_has_been_deleted() {
-    let mut node = clinic(&[], &["user:tom@clinic.example treats chart:1"]);
-    let block = change("write_tuple", "user:tom blocked chart:1");
-    assert!(!is_verified(&mut node, block.clone()));
-    node.send(json!([change("delete_tuple", "user:tom blocked chart:1")])).unwrap();
-    assert!(!is_verified(&mut node, block), "a mistake has made its name somebody's");
+fn no_mistake_makes_its_name_somebodys() {
+    let [block, unblock] =
+        ["write_tuple", "delete_tuple"].map(|op| change(op, "user:tom blocked chart:1"));
+    let [suspend, resume, offboard] =
+        ["suspend", "resume", "revoke_all"].map(|op| json!({"op": op, "subject": "tom"}));
+    let [deactivate, activate] =
+        ["join", "leave"].map(|op| json!({"op": op, "subject": "tom", "group": DEACTIVATED}));
+    let removal = change("delete_tuple", "user:tom treats chart:1");
+    for mistakes in
+        [[&block, &unblock], [&suspend, &resume], [&block, &offboard], [&deactivate, &activate]]
+    {
+        for next in [&block, &suspend, &offboard, &removal] {
+            let mut node = clinic(&[], &["user:tom@clinic.example treats chart:1"]);
+            mistakes.iter().for_each(|it| _ = node.send(json!([it])).unwrap());
+            assert!(!is_verified(&mut node, next.clone()), "{next} after {mistakes:?}");
+        }
+    }
 }
 
 #[test]
@@ -281,10 +291,16 @@ fn known_issue_a_block_that_holds_on_every_row_is_unverified() {
 }
 
 #[test]
-#[should_panic(expected = "a repeat is not verified")]
-fn known_issue_a_repeated_offboarding_is_unverified() {
-    let mut node = clinic(&[], &["user:ana treats chart:1"]);
-    let offboard = json!({"op": "revoke_all", "subject": "ana"});
-    assert!(is_verified(&mut node, offboard.clone()));
-    assert!(is_verified(&mut node, offboard), "a repeat is not verified");
+fn an_offboarding_can_be_repeated_and_can_come_with_a_suspension() {
+    let [suspend, offboard] =
+        ["suspend", "revoke_all"].map(|op| json!({"op": op, "subject": "ana"}));
+    for requests in [
+        [json!([offboard]), json!([offboard]), json!([suspend])],
+        [json!([suspend, offboard]), json!([suspend, offboard]), json!([offboard, suspend])],
+    ] {
+        let mut node = clinic(&[], &["user:ana treats chart:1"]);
+        for request in requests {
+            assert_eq!(node.receipt(request.clone()).verdict(), Verified, "{request}");
+        }
+    }
 }

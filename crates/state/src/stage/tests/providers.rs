@@ -125,6 +125,22 @@ fn a_staged_removal_is_audited_at_its_commit_and_no_earlier_request_undoes_it() 
 }
 
 #[test]
+fn a_staged_rename_leaves_a_groups_old_name_nobodys() {
+    let mut leader = Leader::new();
+    let users = leader.hired(["ana"]);
+    let staff = Id::random(Kind::Group);
+    leader.provided(&create(staff, json!({"displayName": "staff"})));
+    leader.provided(&members("add", staff, &users));
+    let rename = leader.provision(&replace(staff, "displayName", "personnel"));
+    assert!(is_done(&leader.passed_by(rename, |_| ())));
+    for (group, reached_nobody) in [("group/staff", vec![0]), ("group/personnel", vec![])] {
+        let changes = [inforce_ledger::Op::Leave { subject: "ana", group }];
+        let receipt = leader.state.ledger.baseline(&changes).receipt(&changes, leader.now_ms);
+        assert_eq!(receipt.reached_nobody, reached_nobody, "{group}");
+    }
+}
+
+#[test]
 fn a_provider_whose_token_expires_during_a_stage_is_refused() {
     let mut leader = Leader::new();
     let okta = leader.appoint("okta", json!({"provision": true}));

@@ -391,6 +391,44 @@ fn a_rename_lifts_no_block_that_a_row_has() {
 }
 
 #[test]
+fn no_change_under_a_renamed_users_or_groups_old_name_is_verified() {
+    let delete = |user: &str, relation, object: &str| {
+        let mut change = write(user, relation, object);
+        change["op"] = "delete_tuple".into();
+        change
+    };
+    let changes = |user: &str, group: &str| {
+        [
+            json!({"op": "leave", "subject": "bo", "group": format!("group/{group}")}),
+            write(&format!("user:{user}"), "blocked", "chart:1"),
+            delete(&format!("user:{user}"), "open", "chart:1"),
+            write(&format!("group:{group}#member"), "blocked", "chart:17"),
+            delete(&format!("group:{group}#member"), "open", "chart:2"),
+            on_ward("revoke", &format!("group/{group}")),
+            of("revoke_all", &format!("group/{group}")),
+        ]
+    };
+    let mut node = Node::with_charts();
+    let [rosa, bo] = ["rosa", "bo"].map(|it| node.hire(json!({"userName": it})));
+    let agency = group("agency", &bo);
+    assert!(node.provision(&agency));
+    node.given([
+        write("user:rosa", "open", "chart:1"),
+        write("group:agency#member", "open", "chart:2"),
+        on_ward("grant", "group/agency"),
+    ]);
+    assert!(node.provision(&revision(&rosa, json!({"userName": "berg"}))));
+    assert!(node.provision(&revision_of_group(&agency, json!({"displayName": "firm"}))));
+    node.restart();
+    for (user, group, is_theirs) in [("rosa", "agency", false), ("berg", "firm", true)] {
+        for change in changes(user, group).into_iter().flat_map(|it| [it.clone(), it]) {
+            assert_eq!(node.is_verified(change.clone()), is_theirs, "{change}");
+            node.given([change]);
+        }
+    }
+}
+
+#[test]
 fn a_copy_keeps_the_longer_of_a_persons_blocks() {
     let mut node = Node::with_charts();
     node.hire(json!({"userName": "Ana"}));
