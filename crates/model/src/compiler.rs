@@ -12,6 +12,7 @@ mod lower;
 mod readers;
 mod resolve;
 mod soundness;
+mod succession;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ pub use self::bounds::Leaf;
 pub use self::comparison::Populated;
 pub use self::json::Rewrite;
 pub use self::readers::{Reader, Readers};
+pub use self::succession::{Loss, Suspect};
 use crate::Step;
 
 /// The longest JSON of a model. It is OpenFGA's default too.

@@ -17,8 +17,8 @@ mod unanswerable;
 
 #[cfg(feature = "compiler")]
 pub use compiler::{
-    BadModel, Definition, Label, Leaf, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan, Populated,
-    Reader, Readers, Rewrite,
+    BadModel, Definition, Label, Leaf, Loss, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan,
+    Populated, Reader, Readers, Rewrite, Suspect,
 };
 pub use condition::{Condition, Kind, Parameter, Type};
 #[cfg(feature = "json")]

@@ -20,7 +20,7 @@ use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Object, Readers, Tuple, User};
 
 use self::pinned::{Achieved, Effect};
-use self::rows::Leaves;
+use self::rows::{Below, Leaves};
 use super::Unchecked;
 use super::claims::{Claim, Intent};
 use super::overlay::Overlay;
@@ -60,6 +60,10 @@ struct Judge<'a> {
     readers: HashMap<(u64, Id, Option<usize>), Option<Rc<Readers>>>,
     /// By model, if it has a supplied relation.
     leaves: HashMap<u64, Option<Rc<Leaves>>>,
+    /// By model and definition.
+    below: HashMap<(u64, usize), Below>,
+    /// By label, whether any store follows its tuples as links.
+    links: HashMap<Id, bool>,
     model_bytes_left: usize,
     /// Finding out walks all of a subject's removed tuples, so it must not be repeated for each.
     holds_anything: HashMap<Id, bool>,
@@ -78,8 +82,12 @@ pub(super) fn follow_tuples(
     receipt: &mut Receipt,
 ) {
     find_shortened([before, state], ops, claims, receipt);
-    let restricts = |it: &&Claim| it.restricts && matches!(it.intent, Intent::Tuple { .. });
-    let is_burst = claims.iter().filter(restricts).nth(BURST).is_some();
+    let needs_checks = |it: &&Claim| {
+        let Intent::Tuple { tuple, .. } = it.intent else { return false };
+        let is_offboarded = matches!(ops[it.change as usize], Op::RevokeAll { .. });
+        it.restricts && !(is_offboarded && tuple.relation == Relation::Objects)
+    };
+    let is_burst = claims.iter().filter(needs_checks).nth(BURST).is_some();
     let mut judge = Judge::new([before, state], if is_burst { FEW_STEPS } else { STEPS }, receipt);
     let settled = settle(&mut judge, ops, claims.iter_mut().filter(|it| it.restricts));
     if judge.has_met_older {
@@ -152,6 +160,8 @@ impl<'a> Judge<'a> {
             paths: Paths::new(state),
             readers: HashMap::default(),
             leaves: HashMap::default(),
+            below: HashMap::default(),
+            links: HashMap::default(),
             model_bytes_left: MODEL_BYTES,
             holds_anything: HashMap::default(),
             is_of_older: false,
@@ -181,13 +191,23 @@ impl<'a> Judge<'a> {
                 // Whoever is left with nothing has only what the search for wildcards finds.
                 let is_stripped = matches!(op, Op::RevokeAll { .. })
                     && !*holds_anything.or_insert_with(|| state.holds_anything(subject));
-                self.tuple(change, tuple, is_written, restricts && !is_stripped)?;
+                if !is_stripped || self.counts_for_others(tuple) {
+                    self.tuple(change, tuple, is_written, restricts && !is_stripped)?;
+                }
             }
             (Intent::NoSuchTuple, Some(key)) => self.no_such_tuple(change, key)?,
             (Intent::NoWildcard(subject), _) => self.wildcards(change, subject)?,
             _ => return Err(Unchecked),
         }
         unchecked_if((restricts && awaits_copy(state, intent, op)) || self.is_exhausted())
+    }
+
+    /// Whether `tuple` decides checks of anybody but its own user.
+    fn counts_for_others(&mut self, tuple: Edge) -> bool {
+        let stores = self.state.stores;
+        let is_link =
+            || stores.readers(tuple.to).any(|it| stores.label_in(it, tuple.to).visits > 0);
+        tuple.relation != Relation::Objects || *self.links.entry(tuple.to).or_insert_with(is_link)
     }
 
     fn no_such_tuple(&mut self, change: u32, key: TupleKey<'_>) -> Result<(), Unchecked> {
@@ -254,7 +274,7 @@ impl<'a> Judge<'a> {
         if allowed {
             self.report(change, model, checked, |it| &mut it.still_allowed);
         } else {
-            self.note_effect(change, scope.store, || Effect::denial(question));
+            self.note_effect(change, scope.store, || Effect::denial(question, None));
         }
         Ok(allowed)
     }

@@ -61,14 +61,7 @@ impl<'a> Populated<'a> {
         new: &Populated<'_>,
         has_conditions: impl Fn(&str) -> bool,
     ) -> Option<&'a str> {
-        let mut proof = Proof {
-            sides: [self, new],
-            has_conditions: &has_conditions,
-            claims: HashMap::new(),
-            unjudged: Vec::new(),
-            judging: None,
-            work: 0,
-        };
+        let mut proof = Proof::new([self, new], &has_conditions, MAX_WORK);
         let mut definitions = self.plan.definitions.iter().enumerate();
         let (_, lifted) = definitions.find(|&(old, definition)| {
             new.plan.definition(&definition.name).is_some_and(|new| {
@@ -111,32 +104,58 @@ enum Claim {
     Unrestricted(Node),
 }
 
-struct Proof<'a> {
+pub(super) struct Proof<'a> {
     sides: [&'a Populated<'a>; 2],
     has_conditions: &'a dyn Fn(&str) -> bool,
     /// The claims that rely on each one, until it is refuted.
     claims: HashMap<Claim, Option<Vec<Claim>>>,
     unjudged: Vec<Claim>,
     judging: Option<Claim>,
-    work: usize,
+    /// How many more claims it may look at.
+    pub(super) work_left: usize,
 }
 
 impl<'a> Proof<'a> {
+    pub(super) fn new(
+        sides: [&'a Populated<'a>; 2],
+        has_conditions: &'a dyn Fn(&str) -> bool,
+        work_left: usize,
+    ) -> Self {
+        Self {
+            sides,
+            has_conditions,
+            claims: HashMap::new(),
+            unjudged: Vec::new(),
+            judging: None,
+            work_left,
+        }
+    }
+
+    /// Whether whoever has the definition at place `new` has the one at `old`.
+    pub(super) fn is_no_wider(&mut self, [old, new]: [usize; 2]) -> bool {
+        self.proves(Claim::Implies(Node::root(Side::New, new), Node::root(Side::Old, old)))
+    }
+
+    /// The converse.
+    pub(super) fn is_no_narrower(&mut self, [old, new]: [usize; 2]) -> bool {
+        self.proves(Claim::Implies(Node::root(Side::Old, old), Node::root(Side::New, new)))
+    }
+
     fn proves(&mut self, goal: Claim) -> bool {
         self.assume(goal);
-        while let Some(claim) = self.unjudged.pop().filter(|_| self.work < MAX_WORK) {
+        while let Some(claim) = self.unjudged.pop().filter(|_| self.work_left > 0) {
             self.judging = Some(claim);
             if self.claims[&claim].is_some() && !self.follows(claim) {
                 self.unjudged.extend(self.claims.insert(claim, None).flatten().unwrap_or_default());
             }
         }
         self.judging = None;
-        self.work < MAX_WORK && self.assume(goal)
+        self.work_left > 0 && self.assume(goal)
     }
 
     /// Whether `claim` still stands. If it falls, the one that is being judged is judged again.
     fn assume(&mut self, claim: Claim) -> bool {
-        self.work += 1;
+        self.work_left = self.work_left.saturating_sub(1);
         let relying = self.claims.entry(claim).or_insert_with(|| {
             self.unjudged.push(claim);
             Some(Vec::new())

@@ -90,7 +90,10 @@ impl Scene<'_> {
         }) || receipt.missed.iter().any(|it| it.change == nth)
             || (receipt.reached_nobody.contains(&nth)
                 && self.may_name_nobody(change, receipt.unchanged.contains(&nth)))
-            || receipt.unseen.iter().any(|it| it.change == nth && self.has_other_models(&it.store))
+            || receipt
+                .unseen
+                .iter()
+                .any(|it| it.change == nth && self.may_pin_access(change, &it.store))
             || (receipt.unchecked.contains(&nth) && self.cannot_be_checked(change))
     }
 
@@ -106,22 +109,49 @@ impl Scene<'_> {
             && self.before.world.stores[&new.store].can_deny(new.tuple)
     }
 
-    /// Whether checks in a store may pin a model that is not like its newest.
-    fn has_other_models(&self, name: &str) -> bool {
-        let mut stores = self.after.world.stores.iter().filter(|it| it.0.to_string() == name);
-        stores.any(|(_, store)| store.models.iter().any(|it| Some(it) != store.models.last()))
+    /// Whether a model of a store that is not like its newest gives anything to somebody whom `change`
+    /// concerns, or may do so by a condition or a wildcard.
+    fn may_pin_access(&self, change: &Change, name: &str) -> bool {
+        let world = &self.after.world;
+        let is_other = |venue: Venue| {
+            venue.store.to_string() == name
+                && world.model(venue) != world.model(Venue::newest(venue.store))
+        };
+        let person =
+            change.mentions().subjects.first().copied().filter(|it| it.kind() == Type::User);
+        let gives = |check: &Check| {
+            matches!(*check, Check::Tuple(venue, _) if is_other(venue))
+                && !check.is_trivial()
+                && person.is_none_or(|it| check.subject().entity == it)
+        };
+        let mut stores = self.before.world.stores.iter().chain(&world.stores);
+        let is_wildcard = matches!(change, Change::DeleteTuple(_, it) | Change::WriteTuple(NewTuple { tuple: it, .. }) if it.user == User::Everybody);
+        self.after.allowed.iter().any(gives)
+            || stores.any(|(&store, it)| {
+                (1..it.models.len()).any(|age| is_other(Venue { store, age }))
+                    && (is_wildcard
+                        || it
+                            .tuples
+                            .iter()
+                            .any(|it| it.1.condition.is_some() || it.0.user == User::Everybody))
+            })
     }
 
-    /// A person's check that a lone deletion or block has ended, and that an older model still allows.
+    /// A person's permission that a lone removal or block has ended, and that an older model still gives.
     fn left_by_pinning(&self, changes: &[Change]) -> Option<Check> {
-        let tuple = match *changes {
-            [Change::DeleteTuple(_, tuple)] if tuple.relation == Relation::Treats => tuple,
-            [Change::WriteTuple(new)] if new.tuple.relation == Relation::Blocked => new.tuple,
+        let user = match *changes {
+            [Change::DeleteTuple(_, tuple)] if tuple.relation == Relation::Unit => None,
+            [Change::DeleteTuple(_, tuple)] if tuple.relation != Relation::Blocked => {
+                Some(tuple.user)
+            }
+            [Change::WriteTuple(new)] if new.tuple.relation == Relation::Blocked => None,
+            [Change::Leave(link)] => Some(User::One(link.below.entity)),
+            [Change::RevokeAll(name)] => Some(User::One(name.entity)),
             _ => return None,
         };
         self.after.allowed.iter().copied().filter(|it| it.is_pinned()).find(|&check| {
             let Check::Tuple(venue, question) = check else { return false };
-            question.user == tuple.user
+            user.map_or(check.subject().entity.kind() == Type::User, |it| question.user == it)
                 && self.lost().any(|it| it == Check::Tuple(Venue::newest(venue.store), question))
         })
     }

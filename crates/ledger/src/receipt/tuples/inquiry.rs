@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use inforce_api::Finding;
 use inforce_index::relate::Scope;
 use inforce_index::{Edge, Id, Relation};
-use inforce_model::{Reader, Readers, Tuple, User};
+use inforce_model::{Leaf, Loss, Reader, Readers, Tuple, User};
 
 use super::members::members;
 use super::pinned::Effect;
@@ -41,9 +41,11 @@ struct Venue<'a> {
 pub(super) struct Inquiry<'a> {
     pub(super) change: u32,
     pub(super) store: &'a Store,
-    scope: Scope<'a>,
+    pub(super) scope: Scope<'a>,
     pub(super) model: &'a Model,
     fate: Fate,
+    /// The tuple's label, if it is written.
+    written: Option<Id>,
     /// No model says whether a relation that is only ever subtracted is a block, or a permission too.
     is_only_subtracted: bool,
     /// Whether the tuple is nothing but a block, so that deleting it is meant to let its user in.
@@ -54,6 +56,8 @@ pub(super) struct Inquiry<'a> {
     pub(super) user: User<'a>,
     /// If it is the latter, only the relations that subtract the tuple are of interest.
     is_member: bool,
+    /// The definition by which the user is in that userset, or is reached by that link.
+    via: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -169,6 +173,7 @@ impl Judge<'_> {
             scope,
             model,
             fate,
+            written: is_written.then_some(tuple.to),
             is_only_subtracted,
             is_mere_block: is_only_subtracted
                 && !readers.give_more
@@ -176,14 +181,9 @@ impl Judge<'_> {
             goes_on,
             user: spelled.user,
             is_member: false,
+            via: None,
         };
         let followed = self.follow(inquiry, &readers, tuple, spelled).and_then(|mut progress| {
-            if is_written
-                && goes_on
-                && (progress.is_narrowed || progress.blocks_many || self.leaves(model).is_some())
-            {
-                self.note_effect(change, &store.id, || Effect::Block(tuple.to));
-            }
             let is_many = spelled.user.relation.is_some() || spelled.user.is_wildcard();
             let may_block =
                 || fate != Fate::Tombstone && (is_written || self.may_carry_block(store, tuple));
@@ -281,7 +281,13 @@ impl Judge<'_> {
             }
             // As with a userset, a tombstone may have blocked somebody who was not in.
             if loses || (marks.can_deny && (was_in || fate == Fate::Removed)) {
-                let inquiry = Inquiry { user, is_member: !loses, goes_on: true, ..inquiry };
+                let inquiry = Inquiry {
+                    user,
+                    is_member: !loses,
+                    goes_on: true,
+                    via: Some(target),
+                    ..inquiry
+                };
                 is_doubtful |= self.follow(inquiry, &readers, tuple, spelled)?.is_doubtful;
             }
         }
@@ -306,7 +312,8 @@ impl Judge<'_> {
             if inquiry.fate == Fate::Removed
                 || check(self.state, inquiry.scope, membership)?.allowed
             {
-                self.follow(Inquiry { user, is_member: true, ..inquiry }, readers, tuple, spelled)?;
+                let inquiry = Inquiry { user, is_member: true, via: Some(userset), ..inquiry };
+                self.follow(inquiry, readers, tuple, spelled)?;
             }
         }
         Ok(())
@@ -334,8 +341,28 @@ impl Judge<'_> {
         if inquiry.goes_on {
             self.follow_onward(inquiry, readers, &mut progress)?;
             self.follow_to_rows(inquiry, &progress)?;
+            self.note_skipped(inquiry, &progress, tuple.to);
         }
         Ok(progress)
+    }
+
+    /// Has older models answer for the objects on which the user's loss was not checked.
+    fn note_skipped(&mut self, inquiry: Inquiry<'_>, progress: &Progress, label: Id) {
+        let Inquiry { change, store, model, user, via, .. } = inquiry;
+        let is_block = inquiry.fate == Fate::Written;
+        let skips_stored = progress.is_narrowed;
+        if store.models.len() > 1
+            && inquiry.takes(is_block)
+            && !progress.seen.is_empty()
+            && (skips_stored || self.leaves(model).is_some())
+        {
+            self.state.glance(model.labels.len() / 16);
+            self.note_effect(change, &store.id, || {
+                let label = model.labels.iter().position(|&it| it == label.0);
+                let leaf = Leaf { label: label.expect("the model reads it"), via };
+                Effect::Beyond(user.to_string(), Loss { leaf, is_block, skips_stored })
+            });
+        }
     }
 
     /// Follows the relations that have moved to other objects: all of them while they are few, and
@@ -464,7 +491,9 @@ impl Judge<'_> {
             _ if !subtracts && inquiry.is_only_subtracted => {
                 progress.is_doubtful |= !is_gain && checked.allowed
             }
-            (false, false) => self.note_effect(change, scope.store, || Effect::denial(question)),
+            (false, false) => {
+                self.note_effect(change, scope.store, || Effect::denial(question, inquiry.written))
+            }
             (false, true) => self.report(change, model, checked, |it| &mut it.still_allowed),
             (true, true)
                 if fate == Fate::Removed && !check(self.before, scope, question)?.allowed =>

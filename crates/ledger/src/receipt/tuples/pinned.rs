@@ -1,20 +1,31 @@
 //! Holds a removal or a block to the older models of its store, since any check may pin one of those.
 //!
 //! An older model may read the tuple otherwise, so the same inquiry is made under it. It may also
-//! ignore the tuple, so it is asked each check that the newest model has denied.
+//! ignore the tuple, so it is asked each check that the newest model has denied, under any name that the
+//! relation may have had. Where the newest was not asked about each object, the two models' rules are
+//! compared, and each relation that this leaves in doubt is checked wherever the user may have it.
 
+use std::collections::BTreeSet;
 use std::mem;
+use std::rc::Rc;
 
-use foldhash::HashSet;
-use inforce_api::{Unseen, WriteVerdict};
-use inforce_index::Id;
+use foldhash::{HashMap, HashSet};
+use inforce_api::{TypedId, Unseen, WriteVerdict};
 use inforce_index::relate::{self, Scope, Stop, Unanswerable};
-use inforce_model::Tuple;
+use inforce_index::{Id, Space};
+use inforce_model::{Loss, Object, Suspect, Tuple, User};
 
-use super::{Judge, Unchecked, unchecked_if};
+use super::ways::objects_for;
+use super::{Judge, Unchecked, relation_of, unchecked_if};
 use crate::Op;
 use crate::receipt::claims::Intent;
 use crate::stores::{Model, Store};
+
+/// The work of all comparisons of rules for one receipt: about 20 ms.
+const WORK: usize = 200_000;
+
+/// The reads for finding where a user may have a relation.
+const READS: usize = 50_000;
 
 /// What a change has achieved under the newest model of a store that has older ones.
 pub(super) struct Achieved {
@@ -25,15 +36,23 @@ pub(super) struct Achieved {
 }
 
 pub(super) enum Effect {
-    /// This user lacks this relation on this object.
-    Denial([String; 3]),
-    /// A block of this label holds on objects that were not checked one by one.
-    Block(Id),
+    /// This user lacks this relation on this object, perhaps by a new block of this label.
+    Denial([String; 3], Option<Id>),
+    /// This user has lost relations on objects that were not checked one by one.
+    Beyond(String, Loss),
+}
+
+/// What a receipt has found out about older models, by their numbers.
+struct Comparisons {
+    suspects: HashMap<(u64, Loss), Option<Rc<BTreeSet<Suspect>>>>,
+    /// The types that have a relation which subtracts a label.
+    blocked_types: HashMap<(u64, Id), HashSet<String>>,
+    work_left: usize,
 }
 
 impl Effect {
-    pub(super) fn denial(Tuple { user, relation, object }: Tuple<'_>) -> Self {
-        Self::Denial([user.to_string(), relation.to_owned(), object.to_string()])
+    pub(super) fn denial(Tuple { user, relation, object }: Tuple<'_>, block: Option<Id>) -> Self {
+        Self::Denial([user.to_string(), relation.to_owned(), object.to_string()], block)
     }
 }
 
@@ -89,12 +108,24 @@ impl Judge<'_> {
         self.is_of_older = true;
         let remaining = self.receipt.still_allowed.iter().map(|it| it.change);
         let spoilt = HashSet::from_iter(remaining.chain(self.receipt.unverified.iter().copied()));
+        let known = &mut Comparisons {
+            suspects: HashMap::default(),
+            blocked_types: HashMap::default(),
+            work_left: WORK,
+        };
         for Achieved { change, store, effect } in &mem::take(&mut self.achieved) {
             if !spoilt.contains(change) {
                 let store = &self.state.stores.by_id[store];
                 _ = self.under_models(*change, store, |judge, scope, model| match effect {
-                    Effect::Denial(names) => judge.denies(scope, names),
-                    Effect::Block(label) => judge.blocks_as_much(store, model, *label),
+                    Effect::Denial(names, block) => {
+                        judge.denies(known, scope, model, names, *block)
+                    }
+                    Effect::Beyond(user, loss) => {
+                        let suspects = judge.suspects(known, store, model, *loss)?;
+                        suspects
+                            .iter()
+                            .try_for_each(|&it| judge.lacks_everywhere(store, model, user, it))
+                    }
                 });
             }
         }
@@ -106,31 +137,103 @@ impl Judge<'_> {
         }
     }
 
-    fn denies(&self, scope: Scope<'_>, names: &[String; 3]) -> Result<(), Unchecked> {
+    fn denies(
+        &mut self,
+        known: &mut Comparisons,
+        scope: Scope<'_>,
+        older: &Model,
+        names: &[String; 3],
+        block: Option<Id>,
+    ) -> Result<(), Unchecked> {
         let question = Tuple::parse(&names[0], &names[1], &names[2]).map_err(|_| Unchecked)?;
-        match relate::check(self.state, scope, question, &mut ()) {
-            Ok(false)
-            | Err(Stop::Unanswerable(Unanswerable::UnknownRelation | Unanswerable::UnknownUser)) => {
-                Ok(())
-            }
-            _ => Err(Unchecked),
+        let kind = question.object.kind;
+        let name = format!("{kind}#{}", question.relation);
+        self.compile(older)?;
+        let plan = older.plan();
+        let mut must_deny = plan.definition(&name).is_some();
+        if let Some(label) = block.filter(|_| !must_deny) {
+            let blocked = known.blocked_types.entry((older.nth, label)).or_insert_with(|| {
+                self.state.glance(older.json().len());
+                let place = older.labels.iter().position(|&it| it == label.0);
+                let relations = place.into_iter().flat_map(|it| plan.subtracting(it));
+                relations.filter_map(|it| Some(it.split_once('#')?.0.to_owned())).collect()
+            });
+            must_deny = !blocked.contains(kind);
         }
+        plan.counterparts(&name).try_for_each(|it| {
+            self.agrees(scope, Tuple { relation: relation_of(older, it), ..question }, must_deny)
+        })
     }
 
-    /// Fails if `older` has a relation that only the newest model subtracts the tuples of `label` from.
-    fn blocks_as_much(&mut self, store: &Store, older: &Model, label: Id) -> Result<(), Unchecked> {
+    /// Fails if the pinned model allows `question`, and either it `must_deny` or the newest does not allow.
+    fn agrees(
+        &self,
+        pinned: Scope<'_>,
+        question: Tuple<'_>,
+        must_deny: bool,
+    ) -> Result<(), Unchecked> {
+        let allows = |scope| match relate::check(self.state, scope, question, &mut ()) {
+            Err(Stop::Unanswerable(Unanswerable::UnknownRelation | Unanswerable::UnknownUser)) => {
+                Ok(false)
+            }
+            answer => answer.map_err(|_| Unchecked),
+        };
+        unchecked_if(!self.state.step())?;
+        unchecked_if(allows(pinned)? && (must_deny || !allows(Scope::new(pinned.store))?))
+    }
+
+    fn suspects(
+        &mut self,
+        known: &mut Comparisons,
+        store: &Store,
+        older: &Model,
+        loss: Loss,
+    ) -> Result<Rc<BTreeSet<Suspect>>, Unchecked> {
         let newest = store.model(None).ok_or(Unchecked)?;
-        for model in [newest, older] {
-            // This pays for compiling it.
-            self.readers(model, Id(*model.labels.first().unwrap_or(&label.0)), None)?;
-            self.state.glance(model.json().len());
-        }
-        unchecked_if(self.state.is_exhausted())?;
-        let [blocked, blocked_before] = [newest, older].map(|model| {
-            let place = model.labels.iter().position(|&it| it == label.0);
-            place.map(|it| model.plan().subtracting(it)).unwrap_or_default()
+        self.compile(older)?;
+        let state = self.state;
+        let suspects = known.suspects.entry((older.nth, loss)).or_insert_with(|| {
+            state.glance(newest.json().len() + older.json().len());
+            let is_supplied = |place: usize| state.stores.labels[&newest.labels[place]].is_supplied;
+            (known.work_left > 0 && !state.is_exhausted()).then_some(())?;
+            newest
+                .plan()
+                .suspects(older.plan(), loss, is_supplied, &mut known.work_left)
+                .map(Rc::new)
         });
-        let mut spared = blocked.difference(&blocked_before);
-        unchecked_if(spared.any(|it| older.plan().definition(it).is_some()))
+        suspects.clone().ok_or(Unchecked)
+    }
+
+    /// Fails if `user` may have `suspect` on any object on which the newest model may deny it.
+    fn lacks_everywhere(
+        &mut self,
+        store: &Store,
+        older: &Model,
+        user: &str,
+        suspect: Suspect,
+    ) -> Result<(), Unchecked> {
+        let Suspect { definition, must_deny } = suspect;
+        let user = User::parse(user).map_err(|_| Unchecked)?;
+        unchecked_if(self.below(older, definition)?.has_rows)?;
+        let must_deny = must_deny || self.leaves(store.model(None).ok_or(Unchecked)?).is_some();
+        let pinned = Scope { model: Some(&older.id), ..Scope::new(&store.id) };
+        self.state.glance(older.json().len());
+        let objects = objects_for(self.state, older, user, &[definition as u32], READS);
+        objects.ok_or(Unchecked)?.into_iter().try_for_each(|object| {
+            let name = self.state.name(Space::Subject, object);
+            let TypedId { kind, id } = TypedId::of_subject(&name).ok_or(Unchecked)?;
+            let question = Tuple {
+                user,
+                relation: relation_of(older, definition),
+                object: Object { kind, id },
+            };
+            self.agrees(pinned, question, must_deny)
+        })
+    }
+
+    /// Pays for compiling `model`.
+    fn compile(&mut self, model: &Model) -> Result<(), Unchecked> {
+        unchecked_if(!self.state.step())?;
+        model.labels.first().map_or(Ok(()), |&it| self.readers(model, Id(it), None).map(drop))
     }
 }

@@ -8,12 +8,14 @@ use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::{TypedId, Unseen};
+use inforce_index::relate;
 use inforce_index::{Edge, Id, Space};
-use inforce_model::{Leaf, Object, Readers, User, WILDCARD};
+use inforce_model::{Leaf, Object, Readers, Tuple, WILDCARD};
 
 use super::inquiry::{Inquiry, NAMING, Progress};
-use super::{Judge, Unchecked, unchecked_if};
-use crate::stores::{Label, Model, Store, supply};
+use super::{Judge, Unchecked, relation_of, unchecked_if};
+use crate::stores::proof::spelling;
+use crate::stores::{Label, Model, Store, supply, walk};
 use crate::{Op, also_covered};
 
 /// The leaves of a model that has a supplied relation.
@@ -28,6 +30,13 @@ impl Leaves {
     fn via(&self, definition: Option<usize>) -> impl Iterator<Item = Leaf> {
         self.by_via.get(&definition).into_iter().flatten().copied()
     }
+}
+
+/// The kinds of tuple that a definition depends on.
+#[derive(Clone, Copy)]
+pub(super) struct Below {
+    pub(super) has_rows: bool,
+    has_blocks: bool,
 }
 
 /// A relation that a change has moved on some objects.
@@ -100,7 +109,7 @@ impl<'a> Judge<'a> {
                     };
                     let open = match &open {
                         Some(open) => open,
-                        None => open.insert(self.open_leaves(model, &leaves, user)?),
+                        None => open.insert(self.open_leaves(inquiry, &leaves)?),
                     };
                     self.state.glance(model.json().len() / 16);
                     let decided = model.plan().decides(reader.definition, |it| match it {
@@ -120,12 +129,12 @@ impl<'a> Judge<'a> {
     /// The leaves that may hold for `user` on some object.
     fn open_leaves(
         &mut self,
-        model: &Model,
+        inquiry: Inquiry<'_>,
         leaves: &Leaves,
-        user: User<'_>,
     ) -> Result<HashSet<Leaf>, Unchecked> {
+        let Inquiry { model, user, .. } = inquiry;
         let mut open = HashSet::default();
-        let held = self.follow_stored(model, leaves, user, &mut open)?;
+        let held = self.follow_stored(inquiry, leaves, &mut open)?;
         let names_user =
             |it: &Leaf| supply::user_type(self.label_at(model, it.label)) == user.object.kind;
         let first = held.into_iter().flat_map(|it| leaves.via(Some(it)));
@@ -148,11 +157,11 @@ impl<'a> Judge<'a> {
     /// she may have by those, and that count on other objects.
     fn follow_stored(
         &mut self,
-        model: &Model,
+        inquiry: Inquiry<'_>,
         leaves: &Leaves,
-        user: User<'_>,
         open: &mut HashSet<Leaf>,
     ) -> Result<BTreeSet<usize>, Unchecked> {
+        let Inquiry { model, user, .. } = inquiry;
         let state = self.state;
         let id = |it: Object<'_>| state.known(Space::Subject, &it.subject());
         let own = id(user.object);
@@ -168,6 +177,7 @@ impl<'a> Judge<'a> {
             }
         };
         let mut seen = HashSet::from_iter(unvisited.iter().copied());
+        let mut held = BTreeSet::from_iter(unvisited.iter().filter_map(|it| it.1));
         while let Some((from, via)) = unvisited.pop() {
             for relation in NAMING {
                 for label in state.labels(relation, from) {
@@ -176,20 +186,59 @@ impl<'a> Judge<'a> {
                     let readers = self.readers_of(model, leaf)?;
                     let onward =
                         readers.relations.iter().filter(|it| it.is_followed && !it.subtracts);
-                    let onward = Vec::from_iter(onward.map(|it| Some(it.definition)));
+                    let onward = Vec::from_iter(onward.map(|it| it.definition));
                     let is_live = |it: &Edge| !state.contains(it.at_home().tombstone());
                     let most = if onward.is_empty() { 1 } else { usize::MAX };
                     for tuple in state.tuples(relation, from, label).filter(is_live).take(most) {
                         open.insert(leaf);
                         state.glance(onward.len());
-                        let reached = onward.iter().map(|&via| (tuple.action, via));
-                        unvisited.extend(reached.filter(|&it| seen.insert(it)));
+                        for &via in &onward {
+                            let reached = (tuple.action, Some(via));
+                            if seen.insert(reached)
+                                && (held.contains(&via)
+                                    || !self.is_kept_out(inquiry, via, tuple)?)
+                            {
+                                held.insert(via);
+                                unvisited.push(reached);
+                            }
+                        }
                     }
                 }
             }
         }
         unchecked_if(state.is_exhausted())?;
-        Ok(seen.into_iter().filter_map(|(_, via)| via).collect())
+        Ok(held)
+    }
+
+    /// Whether a stored block denies the user `definition` on the object of `tuple`, whatever the rows say.
+    fn is_kept_out(
+        &mut self,
+        inquiry: Inquiry<'_>,
+        definition: usize,
+        tuple: Edge,
+    ) -> Result<bool, Unchecked> {
+        let Inquiry { store, scope, model, user, .. } = inquiry;
+        let below = self.below(model, definition)?;
+        if !below.has_blocks || below.has_rows || user.relation.is_some() || user.is_wildcard() {
+            return Ok(false);
+        }
+        let spelling = spelling(self.state, store.as_own(tuple.at_home()));
+        let question = Tuple { user, relation: relation_of(model, definition), ..spelling.tuple() };
+        Ok(relate::check(self.state, scope, question, &mut ()) == Ok(false))
+    }
+
+    pub(super) fn below(&mut self, model: &Model, definition: usize) -> Result<Below, Unchecked> {
+        let key = (model.nth, definition);
+        if !self.below.contains_key(&key) {
+            self.state.glance(model.json().len());
+            unchecked_if(self.state.is_exhausted())?;
+            let places = walk::labels_below(model.plan(), definition as u32);
+            let labels = Vec::from_iter(places.map(|it| self.label_at(model, it as usize)));
+            let has_rows = labels.iter().any(|it| it.is_supplied);
+            self.below
+                .insert(key, Below { has_rows, has_blocks: labels.iter().any(|it| it.can_deny) });
+        }
+        Ok(self.below[&key])
     }
 
     /// Those of `model`, if it has a supplied relation.

@@ -34,22 +34,7 @@ impl Ways {
         let plan = model.plan();
         state.glance(model.json().len());
         let wanted = plan.dependents(readers.relations.iter().map(|it| it.definition));
-        let kind = match user.relation {
-            Some(relation) => plan.definition(&format!("{}#{relation}", user.object.kind)),
-            None => plan.definition(user.object.kind),
-        };
-        let ids = [user.object, Object { id: WILDCARD, ..user.object }]
-            .map(|it| state.known(Space::Subject, &it.subject()).unwrap_or(UNKNOWN));
-        let objects_of = |label: u32, user| {
-            let is_plain = home_of(&plan.labels[label as usize].name) == Relation::Objects;
-            let relation = if is_plain { Relation::Objects } else { Relation::Shares };
-            let label = Id(model.labels[label as usize]);
-            let tuples = (user != UNKNOWN).then(|| state.tuples(relation, user, label));
-            tuples.into_iter().flatten().map(|it| it.action)
-        };
-        let mut unvisited =
-            walk::objects_within(plan, ids, kind? as u32, &wanted, budget, objects_of)?;
-
+        let mut unvisited = objects_for(state, model, user, &wanted, budget)?;
         let mut seen = HashSet::from_iter(unvisited.iter().copied());
         let mut ways = HashMap::<_, BTreeSet<_>>::default();
         let labels = HashSet::from_iter(&model.labels);
@@ -71,4 +56,29 @@ impl Ways {
     pub(super) fn from(&self, user: Id) -> BTreeSet<Edge> {
         self.0.get(&user).cloned().unwrap_or_default()
     }
+}
+
+/// All objects on which `user` may have one of the `wanted` definitions, unless that takes over `budget` reads.
+pub(super) fn objects_for(
+    state: &Overlay<'_>,
+    model: &Model,
+    user: User<'_>,
+    wanted: &[u32],
+    budget: usize,
+) -> Option<Vec<Id>> {
+    let plan = model.plan();
+    let kind = match user.relation {
+        Some(relation) => plan.definition(&format!("{}#{relation}", user.object.kind)),
+        None => plan.definition(user.object.kind),
+    };
+    let ids = [user.object, Object { id: WILDCARD, ..user.object }]
+        .map(|it| state.known(Space::Subject, &it.subject()).unwrap_or(UNKNOWN));
+    let objects_of = |label: u32, user| {
+        let is_plain = home_of(&plan.labels[label as usize].name) == Relation::Objects;
+        let relation = if is_plain { Relation::Objects } else { Relation::Shares };
+        let label = Id(model.labels[label as usize]);
+        let tuples = (user != UNKNOWN).then(|| state.tuples(relation, user, label));
+        tuples.into_iter().flatten().map(|it| it.action)
+    };
+    walk::objects_within(plan, ids, kind? as u32, wanted, budget, objects_of)
 }

@@ -237,8 +237,7 @@ fn known_issue_deleting_a_permission_that_the_model_only_subtracts_is_verified()
 }
 
 #[test]
-#[should_panic(expected = "a sound offboarding is not verified")]
-fn known_issue_offboarding_a_user_with_many_tuples_is_unverified() {
+fn offboarding_a_user_with_many_tuples_is_verified() {
     let mut node = clinic(&[], &[]);
     node.write((0..30_000).map(|chart| format!("user:ana treats chart:{chart}"))).unwrap();
     let passes = is_verified(&mut node, json!({"op": "revoke_all", "subject": "ana"}));
@@ -267,27 +266,79 @@ fn no_mistake_makes_its_name_somebodys() {
 }
 
 #[test]
-#[should_panic(expected = "verified, although a pinned model lets her in")]
-fn known_issue_a_block_is_verified_if_the_older_model_has_another_permission() {
-    let mut node = Node::new();
-    let older = Model::parse(&["chart#treats: [user]", "chart#viewer: treats"]).json();
-    let older = node.model(&older).unwrap();
-    node.model(&model(&[])).unwrap();
-    node.write(["user:ana treats chart:1"]).unwrap();
-    let passes = is_verified(&mut node, change("write_tuple", "user:ana blocked chart:1"));
-    let views = node.check_pinned(Some(&older), "user:ana viewer chart:1").unwrap();
-    assert!(!(passes && views), "verified, although a pinned model lets her in");
+fn a_block_must_hold_under_any_name_that_an_older_model_has_for_the_permission() {
+    for (lines, holds) in [
+        (&[][..], false),
+        (&["chart#viewer: treats"], false),
+        (
+            &["chart#blocked: [user]", "chart#viewer: treats", "chart#editor: treats but blocked"],
+            false,
+        ),
+        (&["chart#blocked: [user]", "chart#viewer: treats but blocked"], true),
+    ] {
+        let mut node = Node::new();
+        node.model(&Model::parse(&[&["chart#treats: [user]"], lines].concat()).json()).unwrap();
+        node.model(&model(&[])).unwrap();
+        node.write(["user:ana treats chart:1"]).unwrap();
+        let block = change("write_tuple", "user:ana blocked chart:1");
+        assert_eq!(is_verified(&mut node, block), holds, "{lines:?}");
+    }
+}
+
+/// Ana is a nurse of a ward of stored charts, or of rows if there are none, and may treat the first.
+#[test]
+fn a_change_on_a_ward_of_any_size_is_verified_exactly_if_the_older_model_follows() {
+    let removal = ("delete_tuple", "user:ana nurse ward:2", "chart#reader: nurse/ward");
+    let block =
+        ("write_tuple", "user:ana barred ward:2", "chart#reader: treats but out/ward but out/home");
+    for ((op, tuple, newest), older) in [
+        (removal, &["chart#reader: treats"][..]),
+        (removal, &["chart#reader: nurse/ward but blocked"]),
+        (removal, &["chart#reader: treats or nurse/ward"]),
+        (removal, &["chart#viewer: treats"]),
+        (removal, &["chart#viewer: nurse/ward"]),
+        (block, &["chart#reader: treats but out/home"]),
+        (block, &["chart#reader: treats but out/ward"]),
+        (block, &["chart#reader: treats but out/ward", "ward#out: barred but nurse"]),
+        (block, &["chart#viewer: treats but barred/ward"]),
+        (block, &[]),
+    ] {
+        for (charts, treats) in [(0, true), (1, false), (1, true), (50, false), (50, true)] {
+            let model = |lines| {
+                let common = ["chart#home: [ward]", "ward#out: barred"];
+                Model::parse(&[&CLINIC[..6], &common, lines].concat()).json()
+            };
+            let mut node = Node::new();
+            let pinned = node.model(&model(older)).unwrap();
+            node.model(&model(std::slice::from_ref(&newest))).unwrap();
+            node.write(["user:ana nurse ward:2"]).unwrap();
+            node.write(treats.then_some("user:ana treats chart:1")).unwrap();
+            node.write((1..=charts).map(|it| format!("ward:2 ward chart:{it}"))).unwrap();
+            let mut row = Given::default();
+            if charts == 0 {
+                supply(&mut node, "chart#ward");
+                row = json!({"links": {"chart:1#ward": ["ward:2"]}}).to_string().parse().unwrap();
+            }
+            let passes = is_verified(&mut node, change(op, tuple));
+            let asked =
+                older.first().map_or("treats", |it| &it["chart#".len()..it.find(':').unwrap()]);
+            let reads = node.check_given(Some(&pinned), &format!("user:ana {asked} chart:1"), &row);
+            assert_eq!(passes, !reads.unwrap(), "{op} {older:?} {charts} {treats}");
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "a sound block is not verified")]
-fn known_issue_a_block_that_holds_on_every_row_is_unverified() {
+fn a_block_on_a_ward_is_verified_once_no_row_can_let_her_in() {
     let lines = ["ward#staff: nurse but barred", "chart#reader: staff/ward"];
-    let mut node = clinic(&lines, &["user:ana nurse ward:2"]);
+    let mut node = clinic(&lines, &["user:ana nurse ward:2", "user:ana nurse ward:3"]);
     supply(&mut node, "chart#ward");
-    let passes = is_verified(&mut node, change("write_tuple", "user:ana barred ward:2"));
-    assert!(!reads_row(&node, json!({"ward": ["ward:2"]})));
-    assert!(passes, "a sound block is not verified");
+    for (ward, is_last) in [(2, false), (3, true), (3, true)] {
+        let passes =
+            is_verified(&mut node, change("write_tuple", &format!("user:ana barred ward:{ward}")));
+        let reads = reads_row(&node, json!({"ward": ["ward:2", "ward:3"]}));
+        assert_eq!((passes, reads), (is_last, !is_last), "{ward}");
+    }
 }
 
 #[test]

@@ -141,6 +141,18 @@ fn a_staged_rename_leaves_a_groups_old_name_nobodys() {
 }
 
 #[test]
+fn a_removal_just_after_a_commit_can_be_repeated() {
+    let mut leader = Leader::new();
+    assert_eq!(leader.finish(&mut Job::new(write([join("ana", "staff")]), 0)), APPLIED);
+    assert!(leader.state.sweeps_for_stage() > 0);
+    leader.given([json!({"op": "leave", "subject": "ana", "group": "staff"})]);
+    leader.sweep();
+    let changes = [inforce_ledger::Op::Leave { subject: "ana", group: "staff" }];
+    let receipt = leader.state.ledger.baseline(&changes).receipt(&changes, leader.now_ms);
+    assert_eq!((receipt.unchanged, receipt.unverified), (vec![0], vec![]));
+}
+
+#[test]
 fn a_provider_whose_token_expires_during_a_stage_is_refused() {
     let mut leader = Leader::new();
     let okta = leader.appoint("okta", json!({"provision": true}));
