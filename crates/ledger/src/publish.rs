@@ -72,6 +72,14 @@ impl Ledger {
         let mut freed =
             Vec::from_iter(mentions.filter(|&(space, id)| self.names.release(space, id)));
         self.remember(removed.clone().map(|it| it.edge), &freed);
+        if self.stage.is_some() && self.index.view().is_committed() {
+            // These came with the commit, and go before the sweep has counted their mentions.
+            let is_brief = |it: &&Rewrite| {
+                it.old.before.is_none() && it.old.after.is_some() && it.new.after.is_none()
+            };
+            let brief = rewrites.iter().filter(is_brief).map(|it| it.edge);
+            self.remember(brief.clone(), &Vec::from_iter(brief.flat_map(mentioned_by)));
+        }
         if let Some(stage) = self.stage.as_mut().filter(|stage| stage.keeps_ids()) {
             // Whoever finds a record of a plan by its name expects its entries, so those go at once.
             let entries = removed.filter(|it| it.edge.relation == Relation::Plan);
