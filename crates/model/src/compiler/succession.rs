@@ -44,6 +44,8 @@ struct Succession<'a> {
     /// The newest, and the older.
     plans: [&'a Plan; 2],
     proof: Proof<'a>,
+    /// The types on which the older model subtracts the tuple.
+    blocked_types: BTreeSet<&'a str>,
     readers: HashMap<(usize, Leaf), BTreeSet<Reader>>,
 }
 
@@ -58,6 +60,11 @@ impl Plan {
         first..first + self.definitions[first..].partition_point(|it| it.name.starts_with(prefix))
     }
 
+    /// The types that have a relation which subtracts the label at this place.
+    pub fn types_subtracting(&self, label: usize) -> impl Iterator<Item = &str> {
+        self.subtracting(label).into_iter().filter_map(|it| Some(it.split_once('#')?.0))
+    }
+
     /// The relations of `older` by which `loss` may not hold on objects that were not checked.
     /// `is_supplied` is given a label's place. It gives up once no `work` is left.
     pub fn suspects(
@@ -70,7 +77,10 @@ impl Plan {
         let sides = [self, older].map(|it| Populated::new(it, |_| true));
         // To pin a model is to roll back to it.
         let proof = Proof::new(sides.each_ref(), &|_| true, *work);
-        let mut succession = Succession { plans: [self, older], proof, readers: HashMap::new() };
+        let label = older.label(&self.labels[loss.leaf.label].name);
+        let blocked_types = label.into_iter().flat_map(|it| older.types_subtracting(it)).collect();
+        let mut succession =
+            Succession { plans: [self, older], proof, blocked_types, readers: HashMap::new() };
         let suspects = succession.follow(loss, is_supplied);
         *work = succession.proof.work_left;
         suspects.filter(|_| *work > 0)
@@ -145,7 +155,8 @@ impl Succession<'_> {
         let name = &newest.definitions[reached.reader.definition].name;
         let lost = reached.older.iter().filter(|it| it.subtracts == loss.is_block);
         let lost = BTreeSet::from_iter(lost.map(|it| it.definition));
-        let must_deny = loss.is_block && lost.is_empty() && older.definition(name).is_none();
+        let has_block = self.blocked_types.contains(name.split_once('#')?.0);
+        let must_deny = loss.is_block && !has_block && older.definition(name).is_none();
         self.spend(older.counterparts(name).len())?;
         let mut is_no_wider = |place: usize| {
             let same = newest.definition(&older.definitions[place].name);

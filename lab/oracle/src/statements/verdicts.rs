@@ -125,11 +125,12 @@ impl Scene<'_> {
                 && person.is_none_or(|it| check.subject().entity == it)
         };
         let mut stores = self.before.world.stores.iter().chain(&world.stores);
-        let is_wildcard = matches!(change, Change::DeleteTuple(_, it) | Change::WriteTuple(NewTuple { tuple: it, .. }) if it.user == User::Everybody);
+        // This world has no check of a wildcard, or of a typed name.
+        let is_unlisted = matches!(change, Change::DeleteTuple(_, it) | Change::WriteTuple(NewTuple { tuple: it, .. }) if it.user.entity().is_none());
         self.after.allowed.iter().any(gives)
             || stores.any(|(&store, it)| {
                 (1..it.models.len()).any(|age| is_other(Venue { store, age }))
-                    && (is_wildcard
+                    && (is_unlisted
                         || it
                             .tuples
                             .iter()

@@ -155,8 +155,11 @@ impl Judge<'_> {
             let blocked = known.blocked_types.entry((older.nth, label)).or_insert_with(|| {
                 self.state.glance(older.json().len());
                 let place = older.labels.iter().position(|&it| it == label.0);
-                let relations = place.into_iter().flat_map(|it| plan.subtracting(it));
-                relations.filter_map(|it| Some(it.split_once('#')?.0.to_owned())).collect()
+                place
+                    .into_iter()
+                    .flat_map(|it| plan.types_subtracting(it))
+                    .map(String::from)
+                    .collect()
             });
             must_deny = !blocked.contains(kind);
         }

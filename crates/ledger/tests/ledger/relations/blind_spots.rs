@@ -237,6 +237,14 @@ fn known_issue_deleting_a_permission_that_the_model_only_subtracts_is_verified()
 }
 
 #[test]
+fn deleting_a_subtracted_relation_that_also_gives_a_permission_is_unverified() {
+    let tuples = ["user:ana treats chart:1", "user:ana author chart:1"];
+    let mut node = clinic(&["chart#signer: treats but author", "chart#editor: author"], &tuples);
+    assert!(!is_verified(&mut node, change("delete_tuple", tuples[1])));
+    assert_eq!(node.check("user:ana signer chart:1"), Ok(true));
+}
+
+#[test]
 fn offboarding_a_user_with_many_tuples_is_verified() {
     let mut node = clinic(&[], &[]);
     node.write((0..30_000).map(|chart| format!("user:ana treats chart:{chart}"))).unwrap();

@@ -143,7 +143,7 @@ fn a_staged_rename_leaves_a_groups_old_name_nobodys() {
 #[test]
 fn a_removal_just_after_a_commit_can_be_repeated() {
     let mut leader = Leader::new();
-    assert_eq!(leader.finish(&mut Job::new(write([join("ana", "staff")]), 0)), APPLIED);
+    assert_eq!(leader.finish(&mut Job::with_stage(write([join("ana", "staff")]), 0)), APPLIED);
     assert!(leader.state.sweeps_for_stage() > 0);
     leader.given([json!({"op": "leave", "subject": "ana", "group": "staff"})]);
     leader.sweep();
