@@ -24,6 +24,21 @@ struct Watched {
     support: Support,
 }
 
+struct Touched {
+    numbers: BTreeSet<u64>,
+    most: usize,
+}
+
+impl Touched {
+    fn extend(&mut self, mut more: impl Iterator<Item = u64>) {
+        while self.numbers.len() < self.most
+            && let Some(number) = more.next()
+        {
+            self.numbers.insert(number);
+        }
+    }
+}
+
 /// Questions by their owner's numbers. It must see each delta before that is applied.
 #[derive(Default)]
 pub struct Watchlist {
@@ -104,8 +119,18 @@ impl Watchlist {
     /// The questions whose answers an `encoded` delta may change. Any deltas between the writer's state
     /// and this one must have touched none.
     pub fn touched_by(&self, writer: &Writer, encoded: &[u8]) -> Result<BTreeSet<u64>, WriteError> {
+        self.some_touched_by(writer, encoded, usize::MAX)
+    }
+
+    /// The same, but it stops looking once it has found the `most`.
+    pub fn some_touched_by(
+        &self,
+        writer: &Writer,
+        encoded: &[u8],
+        most: usize,
+    ) -> Result<BTreeSet<u64>, WriteError> {
         let mut changes = Changes::decode(encoded).ok_or(WriteError::BadDelta)?;
-        let mut touched = BTreeSet::new();
+        let mut touched = Touched { numbers: BTreeSet::new(), most };
         let mut window = Vec::new();
         for space in Space::ALL {
             while {
@@ -123,7 +148,7 @@ impl Watchlist {
                 }
             }
         }
-        Ok(touched)
+        Ok(touched.numbers)
     }
 
     fn touch_name(
@@ -132,7 +157,7 @@ impl Watchlist {
         space: Space,
         &Change { owner, .. }: &Change,
         name: &[u8],
-        touched: &mut BTreeSet<u64>,
+        touched: &mut Touched,
     ) {
         touched.extend(self.readers(Place::missing(space, name), 0).map(|it| it.2));
         let mut readers = self.readers(Place::name(space, owner), 0).peekable();
@@ -143,7 +168,7 @@ impl Watchlist {
     }
 
     /// `run` has the changes to one set, in the order of their keys.
-    fn touch_set(&self, relation: Relation, run: &[Change], touched: &mut BTreeSet<u64>) {
+    fn touch_set(&self, relation: Relation, run: &[Change], touched: &mut Touched) {
         let Change { owner, key, assignment, .. } = run[0];
         match (relation, assignment) {
             (Relation::Clock, Assignment::Set(clock)) => {
@@ -152,7 +177,7 @@ impl Watchlist {
             // By then each edge has one deadline again.
             (Relation::Committed, Assignment::Set(Lifetime::ABSENT)) => {}
             // It changes edges that were staged at any time before, and names none of them.
-            (Relation::Committed, _) => touched.extend(&self.staged),
+            (Relation::Committed, _) => touched.extend(self.staged.iter().copied()),
             (_, Assignment::EndSet | Assignment::EmptySet) => {
                 touched.extend(self.readers(Place::set(relation, owner), 0).map(|it| it.2));
             }

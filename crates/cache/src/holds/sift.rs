@@ -14,6 +14,9 @@ use super::{Desk, RevokeReason};
 /// Holds of this weight are checked in about a millisecond.
 const QUICK_WEIGHT: usize = 4_000;
 
+/// Merely finding many more holds than these can take as long as a lease.
+const QUICK_HOLDS: usize = 500;
+
 /// One range may cost this much, which is twice the most that a server holds. Any further hold that it
 /// touches is revoked unchecked, or the cache would fall behind and refuse every check.
 const MOST_WEIGHT: usize = 2 * super::MAX_WEIGHT;
@@ -36,6 +39,8 @@ pub(crate) struct Sifting {
     next_section: usize,
     end: Position,
     spent: usize,
+    /// The last write that has been told to wait.
+    announced: Option<Blame>,
     fallen: Vec<Fallen>,
 }
 
@@ -54,25 +59,26 @@ impl Sifting {
             next_section: 0,
             end,
             spent: 0,
+            announced: None,
             fallen: Vec::new(),
         }
     }
 
     /// Does as much as takes only a moment, and says whether that was all.
     pub(crate) fn run_quickly(&mut self, writer: &mut Writer) -> Result<bool, WriteError> {
-        Ok(writer.is_quick(&self.delta) && self.run_within(writer, QUICK_WEIGHT)?)
+        Ok(writer.is_quick(&self.delta) && self.go_on(writer, true)?)
     }
 
     /// Does the rest.
     pub(crate) fn run(&mut self, writer: &mut Writer) -> Result<(), WriteError> {
-        self.run_within(writer, usize::MAX).map(drop)
+        self.go_on(writer, false).map(drop)
     }
 
     pub(super) fn finish(self) -> (Box<Watchlist>, Vec<Fallen>) {
         (self.watchlist, self.fallen)
     }
 
-    fn run_within(&mut self, writer: &mut Writer, weight: usize) -> Result<bool, WriteError> {
+    fn go_on(&mut self, writer: &mut Writer, is_in_haste: bool) -> Result<bool, WriteError> {
         let mut after = writer.position();
         let mut start = 0;
         let mut next_section = self.next_section;
@@ -87,17 +93,20 @@ impl Sifting {
                 continue;
             }
             let blame = Blame { upto, after: std::mem::replace(&mut after, upto) };
-            let touched = self.watchlist.touched_by(writer, encoded)?;
+            let mut touched = self.watchlist.some_touched_by(writer, encoded, QUICK_HOLDS + 1)?;
             if touched.is_empty() {
                 continue;
             }
             let cost: usize = touched.iter().map(|&id| self.watchlist.weight_of(id)).sum();
-            if self.spent + cost > weight {
-                return Ok(false);
-            }
-            // The cache may be fenced out meanwhile, and the write must wait all the same.
-            if self.spent + cost > QUICK_WEIGHT {
-                self.desk.leave(Request::Checking(blame));
+            if touched.len() > QUICK_HOLDS || self.spent + cost > QUICK_WEIGHT {
+                // The cache may be fenced out meanwhile, and the write must wait all the same.
+                if self.announced.replace(blame) != Some(blame) {
+                    self.desk.leave(Request::Checking(blame));
+                }
+                if is_in_haste {
+                    return Ok(false);
+                }
+                touched = self.watchlist.touched_by(writer, encoded)?;
             }
             writer.apply(&self.delta.split_to(std::mem::take(&mut start)), upto)?;
             self.next_section = next_section;
@@ -164,7 +173,9 @@ mod tests {
         let loan = Loan { watchlist, desk: desk.clone() };
         let mut sifting =
             Sifting::new(loan, delta(false), Sections::from_iter([section]), Position(2));
-        sifting.run(&mut writer).unwrap();
+        if !sifting.run_quickly(&mut writer).unwrap() {
+            sifting.run(&mut writer).unwrap();
+        }
         assert_eq!(sifting.finish().1.len() as u64, holds);
         let position = |it| if let Request::Checking(blame) = it { Some(blame.upto) } else { None };
         desk.take_requests().into_iter().filter_map(position).collect()
