@@ -15,6 +15,7 @@ use inforce_ledger::{Op, Outcome, Request};
 use inforce_log::{Body, Committed};
 use inforce_protocol::Position;
 use inforce_rights::{Credential, Refusal};
+use inforce_scim::Directory;
 use serde::de::DeserializeOwned;
 
 use super::{Judgement, StageCommand, Step, Verdict};
@@ -272,10 +273,7 @@ impl State {
             return self.execute(at, &entry, None, consequences);
         };
         let request = Request::decode(rest).map_err(|it| unreadable(at.position, it))?;
-        if let Some(directory) = directory.filter(|_| *outcome == AuditOutcome::Applied) {
-            self.directory = directory;
-        }
-        self.provide_anew(at, &provision, request, *outcome, consequences)?;
+        self.provide_anew(at, &provision, request, directory, *outcome, consequences)?;
         Ok(answer.clone())
     }
 
@@ -286,6 +284,7 @@ impl State {
         at @ At { position, unix_ms, .. }: At,
         &Provision { ref actor, in_force, .. }: &Provision,
         mut request: Request<'_>,
+        directory: Option<Directory>,
         outcome: AuditOutcome,
         consequences: &mut Consequences,
     ) -> io::Result<()> {
@@ -298,7 +297,11 @@ impl State {
         };
         request.changes.retain(fits);
         if outcome == AuditOutcome::Applied {
-            let applied = self.ledger.apply(position, at.witnessed_ms(), &request);
+            let people = directory.as_ref().map(|it| self.new_people(it)).unwrap_or_default();
+            let applied = self
+                .ledger
+                .with_new_people(people, |it| it.apply(position, at.witnessed_ms(), &request));
+            directory.into_iter().for_each(|it| self.directory = it);
             consequences.delta.merge(applied.map_err(io::Error::other)?.1);
         } else {
             self.ledger.pass(position);

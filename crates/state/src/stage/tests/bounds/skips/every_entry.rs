@@ -17,6 +17,7 @@ fn offboarding() -> Logger {
     leader.given(grants(0..COUNT));
     let mut logger = Logger::after(leader);
     logger.stage(write((0..COUNT).map(|it| of("revoke_all", it))));
+    logger.sweep();
     logger
 }
 
@@ -29,12 +30,14 @@ fn rename() -> Logger {
     let user = json!({"userName": "anna", "active": true});
     let revision = Revision::of_document(Kind::User, user.as_object().unwrap()).unwrap();
     logger.stage(logger.leader.provision(&Operation::Revise(id, revision)));
+    logger.sweep();
     logger
 }
 
 fn is_same(one: &Leader, other: &Leader) -> bool {
-    let has_anna = |it: &Leader| it.state.directory.has_user("anna");
-    one.contents().0 == other.contents().0 && has_anna(one) == has_anna(other)
+    let has_anna =
+        |it: &Leader| [it.state.directory.has_user("anna"), it.state.ledger.is_person("anna")];
+    one.contents() == other.contents() && has_anna(one) == has_anna(other)
 }
 
 #[test]

@@ -13,7 +13,7 @@ impl Logger {
         reply
     }
 
-    fn sweep(&mut self) {
+    pub(super) fn sweep(&mut self) {
         while self.leader.state.ledger.needs_sweep() {
             self.log(Command::Sweep(InForceStamp::default()).encode());
         }
