@@ -7,6 +7,7 @@ const errors = require("./errors.js");
 const { Claim } = require("./hold.js");
 const { whole } = require("./json.js");
 const native = require("./inforce.node");
+const { admit } = require("./options.js");
 const { Plan } = require("./plan.js");
 const { roundTrip } = require("./round-trip.js");
 
@@ -27,12 +28,16 @@ class Cache {
     this.#scope = scope;
   }
 
-  static open(path, { graceMs, fallback = [], token, caFile, timeoutMs = 0, decisionLog } = {}) {
+  static open(path, options = {}) {
+    admit("open", options);
+    const { graceMs, fallback = [], token, caFile, timeoutMs = 0, decisionLog } = options;
     const settings = { path: path ?? undefined, graceMs: encode(graceMs), fallback, token, caFile, timeoutMs, decisionLog };
     return new Cache(orThrow(native.open(settings)), path ? agentOf(path) : undefined);
   }
 
-  store(store, { model, context, contextualTuples } = {}) {
+  store(store, options = {}) {
+    admit("store", options);
+    const { model, context, contextualTuples } = options;
     for (const tuple of contextualTuples ?? []) whole("context", tuple?.condition?.context);
     const given = JSON.stringify({ context: whole("context", context), contextual_tuples: contextualTuples });
     return new Cache(orThrow(native.store(this.#handle, store, model, given)), this.#keeper, { store, model, given });
@@ -83,7 +88,8 @@ class Cache {
     if (typeof options !== "object" || !["function", "undefined"].includes(typeof onRevoke)) {
       throw badSetting("give the function that ends the session as { onRevoke }");
     }
-    const row = new Cache(this.#about(resource, options));
+    admit("hold", options);
+    const row = new Cache(this.#about(resource, { links, parents }));
     const { store, model, given } = this.#scope;
     const question = { subject, action, resource, store, model, links: links ?? {}, parents: parents ?? [] };
     const request = { ...JSON.parse(given), ...question, at_least: atLeast, close_within_ms: Math.ceil(closeWithinMs) };
@@ -94,6 +100,7 @@ class Cache {
 
   // The handle that knows the options' links or parents.
   #about(resource, options) {
+    admit("check", options);
     if (options?.links == null && options?.parents == null) return this.#handle;
     const row = { links: whole("links", options.links), parents: whole("parents", options.parents) };
     return orThrow(native.about(this.#handle, resource, JSON.stringify(row)));
@@ -120,6 +127,7 @@ async function waiting(attempt, attemptAsync, [handle, question], { atLeast, wai
 }
 
 function planQuestion(subject, action, type, options) {
+  admit("plan", options);
   return JSON.stringify({ subject, action, type, columns: whole("columns", options?.columns, { hasOptionalFields: true }) });
 }
 
