@@ -233,7 +233,9 @@ impl<'a> Owner<'a> {
         let lines = text.lines().filter(|it| {
             !it.is_empty() && (!path.starts_with("/metrics") || it.contains("secret"))
         });
-        (response.status().as_u16(), lines.map(parse).collect())
+        // A followed write says this again and again, for as long as it happens to take.
+        let lines = lines.map(parse).filter(|it| *it != json!({"stage": "committing"}));
+        (response.status().as_u16(), lines.collect())
     }
 
     /// Sends every query or body to every route. Returns the replies, and the routes that served any.
