@@ -14,6 +14,7 @@ pub(crate) mod home;
 pub(crate) mod length;
 pub(crate) mod pacer;
 pub(crate) mod source;
+pub(crate) mod transit;
 pub(crate) mod tuning;
 
 use std::time::Duration;

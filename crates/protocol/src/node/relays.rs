@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::book::{Book, Row};
+use crate::policy::transit::Transit;
 use crate::policy::tuning::{LATELY, RELAY_PROBES_EVERY, REMEMBER_SILENT};
 use crate::policy::{beat, weighted_median};
 use crate::timeline::Timeline;
@@ -27,6 +28,7 @@ pub(super) struct Relay {
     /// That of its last request (T11).
     pub(super) nonce: u64,
     pub(super) heard_at: Moment,
+    pub(super) transit: Transit,
     pub(super) left_at: Option<Moment>,
     pub(super) is_linked: bool,
     /// Whether it last asked for more than an empty lease, and what it got.

@@ -87,10 +87,11 @@ fn report(relay: u8, applied: Mark) -> Report {
     }
 }
 
-fn request(relay: u8, history: &LogPrefix, applied: Mark, length: Duration) -> ToNode {
+fn request(now: Moment, relay: u8, history: &LogPrefix, applied: Mark, length: Duration) -> ToNode {
     let report = report(relay, applied);
     let origin = Some(history.origin());
-    ToNode::Request(RelayRequest { report, id: RequestId::default(), follows: 0, origin, length })
+    let id = RequestId { number: now.0, ..RequestId::default() };
+    ToNode::Request(RelayRequest { report, id, follows: 0, origin, length })
 }
 
 fn compare_vouches(steps: Vec<Step>) {
@@ -111,7 +112,7 @@ fn compare_vouches(steps: Vec<Step>) {
             }
             Step::RelayAdvances(relay) => relays[usize::from(relay)] += 1,
             Step::Request(relay, length) => {
-                let request = request(relay, &log[1].history, mark_of(relay), length);
+                let request = request(now, relay, &log[1].history, mark_of(relay), length);
                 let Some(grant) = grantor.hear(now, who(relay), None, &request) else { continue };
                 model.reported[usize::from(relay)] = relays[usize::from(relay)];
                 if let Some(lease) = grant.lease {
