@@ -207,9 +207,11 @@ impl Limits {
     }
 
     /// P2: how far a cache may trail what is due, and still get leases of this `length`. A lease that an
-    /// operator has made long is no reason for every write to wait long.
+    /// operator has made long is no reason for every write to wait long. Nor is a relay's way to the nodes,
+    /// since ranges and reports do not take it.
     pub(crate) fn tolerated_lag(&self, length: Duration, least: Duration) -> Duration {
-        length.min(DEFAULT_LONGEST_LEASE.max(least).max(4 * self.cycle).max(self.for_cycle()))
+        let for_turns = Self { cycle: self.round, ..*self }.for_cycle().max(4 * self.round);
+        length.min(DEFAULT_LONGEST_LEASE.max(least).max(for_turns))
     }
 
     /// How long after a lease of this `length` the next is due. A fixed one has to last for two turns,

@@ -32,6 +32,18 @@ impl Asked {
         matches!(self.want, Want::Lease { .. })
     }
 
+    /// T7: a cache counts a fixed lease from its request, however long that was held.
+    pub(super) fn without_unused_time(self, now: Moment) -> Self {
+        match self.want {
+            Want::Lease { length, .. } if self.health.has_fixed_lease => {
+                let counted = length.saturating_add(self.health.clock.allowance());
+                let left = counted.saturating_sub(now.since(self.arrived));
+                Self { length: self.length.min(left), ..self }
+            }
+            _ => self,
+        }
+    }
+
     pub(super) fn is_urgent(&self) -> bool {
         !matches!(self.want, Want::Lease { at_once: false, .. })
     }

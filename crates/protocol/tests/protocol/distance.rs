@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use inforce_protocol::{DEFAULT_LONGEST_LEASE, GRACE_PERIOD, MAX_LEASE};
 
-use crate::world::{At, PROMPT, World, ms};
+use crate::world::{At, ONE, PROMPT, World, ms};
 
 /// Cache 0 is this `round_trip` from five nodes and their relays, beside which there are `near` others.
 fn one_far(round_trip: u64, near: usize, longest_lease: Duration) -> World {
@@ -143,4 +143,21 @@ fn a_cache_prefers_a_near_relay_to_its_first_choice() {
     world.add_caches(30, &[]);
     world.settle();
     assert!((0..30).all(|cache| world.home(cache) != 0));
+}
+
+#[test]
+fn a_slow_cache_delays_no_write_behind_a_distant_relay_that_trusts_no_clock() {
+    let mut world = World::with(3, false, DEFAULT_LONGEST_LEASE);
+    let site = world.add_site(2, ms(150));
+    world.add_caches(5, &site);
+    world.settle();
+    world.caches[0].apply_takes = ms(300);
+    for _ in 0..150 {
+        world.commit(ONE);
+        world.run(ms(20));
+    }
+    let wait = world.keep_writing(ms(20), ms(4_000));
+    assert!(wait <= ms(170), "{wait:?}");
+    let lapse = world.longest_lapse([0]);
+    assert!(lapse < GRACE_PERIOD, "{lapse:?}");
 }

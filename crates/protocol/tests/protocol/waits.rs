@@ -5,7 +5,7 @@ use std::time::Duration;
 use inforce_protocol::cache::{Replica, Settings};
 use inforce_protocol::{DEFAULT_LONGEST_LEASE, GRACE_PERIOD, MAX_LEASE, Standing};
 
-use crate::world::{At, BURST, PROMPT, World, fixed, ms};
+use crate::world::{At, BURST, ONE, PROMPT, World, fixed, ms};
 
 const SHORTEST: Duration = ms(25);
 
@@ -202,5 +202,21 @@ fn a_stall_in_the_midst_of_the_largest_range_makes_no_check_wait_for_the_rest() 
         world.caches[0].apply_takes = Duration::ZERO;
         world.run(ms(600));
         assert!(world.caches[0].replica.lease() < ms(200), "only its stall still counts");
+    }
+}
+
+#[test]
+fn a_cache_that_falls_silent_amid_a_range_costs_no_more_than_its_fixed_lease() {
+    for phase in 0..10 {
+        let mut world = World::new(3);
+        (0..3).for_each(|_| _ = world.add_cache(fixed(ms(1_000)), &[]));
+        world.settle();
+        world.run(ms(11 * phase));
+        world.caches[0].apply_takes = ms(5);
+        world.commit(ONE);
+        world.run(ms(1));
+        world.freeze([At::Cache(0)]);
+        let wait = world.keep_writing(ms(1), ms(200));
+        assert!(wait <= ms(1_000) + PROMPT, "{wait:?} in phase {phase}");
     }
 }

@@ -131,19 +131,20 @@ impl Table {
         let ready_at = link.ready_at;
         let is_backed =
             |it: &Asked| it.round != Asked::UNSYNCED && backing.backs(now.boot, it.round);
-        let offered = link
-            .subscription
-            .as_ref()
-            .filter(|it| it.flow.free_at(now.raw, round, beat) <= now.raw);
-        let offered = offered.map(|it| it.offered).filter(|&offered| offered < end);
-        let is_due = out_of_order || offered.is_some() || link.renew_at <= now.raw;
+        let lacking = link.subscription.as_ref().filter(|it| it.offered < end);
+        let is_free = lacking.is_some_and(|it| it.flow.free_at(now.raw, round, beat) <= now.raw);
+        let offered = lacking.map(|it| it.offered);
+        let is_due = out_of_order || is_free || link.renew_at <= now.raw;
         let asked =
             link.take_asked(|it| is_due && is_backed(it) && (it.is_urgent() || !out_of_order));
+        // A cache that is sent no more ranges may have fallen silent, and writes are waiting for it.
+        let is_stuck = self.trusts_clock && offered.is_some() && !is_free;
+        let asked = asked.map(|it| if is_stuck { it.without_unused_time(now.raw) } else { it });
         let is_served = self.caches.book[last.row].about.left_at.is_none();
         let grant = asked.filter(|_| is_served).map(|asked| self.grant(now, &last, &asked));
         let floor = grant.and_then(|it| it.lease).map(|lease| lease.floor.position);
-        let ranges =
-            offered.filter(|&it| !out_of_order || Some(it) < floor).map(|after| (after, end));
+        let is_sent = |&after: &Position| if out_of_order { Some(after) < floor } else { is_free };
+        let ranges = offered.filter(is_sent).map(|after| (after, end));
         let has_turn = grant.is_some() || ranges.is_some();
         let taken = (has_turn && !out_of_order).then(|| self.pacer.take_turn(now.raw, fed_at));
         let link = self.turns.link(index)?;
