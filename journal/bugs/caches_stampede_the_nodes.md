@@ -1,6 +1,6 @@
 # After a short stall of the nodes, a large fleet never recovered
 
-State: mended, but for the first of its costs below, which has a `known_issue_` test. No release had it. The tests are `few_caches_of_a_large_site_dial_the_nodes_while_those_have_no_majority` and `a_large_site_whose_relays_alone_are_cut_off_moves_to_the_nodes_in_shifts`.
+State: mended. No release had it. The tests are `few_caches_of_a_large_site_dial_the_nodes_while_those_have_no_majority` and `a_large_site_whose_relays_alone_are_cut_off_moves_to_the_nodes_in_shifts`.
 
 ## How we knew
 
@@ -34,6 +34,6 @@ And caches stayed with a node that could not grant either. A second reader then 
 
 ## What it costs, and what remains
 
-- If a large site's relays run but cannot serve, while its servers reach the nodes, they move 16 at a time. That takes about a minute for 200 servers, and the rest refuse meanwhile. It also narrows who hears of a restore within the founding wait.
+- If a large site's relays run but cannot serve, while its servers reach the nodes, they moved 16 at a time, and the rest refused meanwhile. [That is mended](large_site_refuses_in_shifts.md).
 - Sites of up to 16 servers are not limited, and `verify` has none larger.
 - Servers without a site, and sites whose relays all die, still dial together. We have not measured that at this size.

@@ -1,11 +1,13 @@
 # A distant site refuses checks when all its relays fall silent
 
-State: open.
+State: mended.
 
 **How it showed.** Independent testing of `a1a4c50e` froze both relays of a site at 150 ms. Its servers reached every node, so promise 16 allows no refusal. At `3a806dc3`, on 3 busy cores, 13 checks were still refused, from 1.01 to 1.25 s after the fault. A second scene refused 1 check of 47.
 
-**Cause.** While two relays are well, a cache has no link to a node. Noticing the silence, the handshakes, a request for news and the lease together take longer than the grace period.
+**Cause.** While two relays were well, a cache had no link to a node. It waited for each relay in turn, and then for the handshakes, a request for news and the lease. Nothing added those times up against the grace period.
 
-**Fix.** None was tried. An idle link to one node would save the handshakes, at the price of a link for every server of every site.
+**Fix.** [A lifeline](../lifelines.md): the cache keeps one idle link to a node, and asks that as soon as its site's next lease is 100 ms overdue. In the same two scenes nothing is refused, and the longest checks take 0.24 and 0.41 s.
 
-**Test.** `known_issue_a_distant_site_refuses_when_all_its_relays_fall_silent`, in the protocol's `failures/sites.rs`.
+**Test.** `a_distant_site_refuses_nothing_when_all_its_relays_fall_silent`, in the protocol's `failures/sites.rs`, up to 300 ms and with both kinds of relay.
+
+**Cost.** One link and one probe a second for each cache of a site, spread over the nodes. Where no clock is trusted, a check can still wait 100 ms and about three round trips, which by arithmetic is the whole grace period at about 290 ms.

@@ -1,8 +1,13 @@
-//! Tells checks why a cache refuses, and logs one line when it starts to and one when it stops.
+//! Tells checks why a cache refuses, and logs when it starts to, when it stops, and each long wait.
+
+use std::time::Duration;
 
 use inforce_index::Gate;
 use inforce_protocol::cache::Move;
 use inforce_protocol::{GRACE_PERIOD, Moment, Reason, RelayId};
+
+/// A gap between leases is logged from this length on.
+const LONG_WAIT: Duration = Duration::from_millis(250);
 
 /// A move is what explains most lapses that are too short to be logged.
 pub(crate) fn log_move(Move { from, motive, took }: Move, to: Option<RelayId>) {
@@ -60,6 +65,9 @@ impl Lapses {
         if let Some(reason) = self.logged.take() {
             let refused_ms = now.since(lapsed_at).as_millis() as u64;
             tracing::info!(refused_ms, %reason, "stopped refusing checks");
+        } else if deadline.min(now) >= lapsed_at + LONG_WAIT {
+            let waited_ms = now.since(lapsed_at).as_millis() as u64;
+            tracing::info!(waited_ms, reason = %self.expected, "a lease came late");
         }
         self.deadline = deadline;
         if self.starting_until.take().is_some() {

@@ -4,24 +4,30 @@
 //! It keeps a link to every other relay, and asks each once a second how it is. If the home's next grant
 //! is overdue, the cache moves to the best of those, which answers at once. It returns to its first choice
 //! some seconds after that answers again. A move gives nothing up, since the old home stays a
-//! [spare](spares) until the new one has served.
+//! [spare](spares) until the new one has served. A site's cache also has a [lifeline] to one node.
 
+mod choice;
+mod lifeline;
 mod refuge;
 mod spares;
 
 use std::time::Duration;
 
+use self::lifeline::Lifeline;
 use super::contact::{ASK_EVERY, Contact};
 use super::length::{Lateness, asked_by_cache, least_for_cache};
 use super::rank;
 use crate::cache::{Motive, Move};
 use crate::{
-    Backoff, GRACE_PERIOD, Grant, Incarnation, LeaseLength, Moment, Position, Readiness, RelayId,
-    Want,
+    Backoff, GRACE_PERIOD, Grant, Incarnation, LeaseLength, Moment, NodeAddress, NodeName,
+    Position, Readiness, RelayId, Want,
 };
 
 /// A grant may be this late before the cache thinks of moving.
 const JITTER: Duration = Duration::from_millis(2);
+
+/// A cache that runs this much later than it meant to first reads what has come meanwhile.
+const OWN_STALL: Duration = Duration::from_millis(20);
 
 /// It moves at the latest when this much of its lease is left besides a round trip, or an eighth if that is more.
 const LAST_MOMENT: Duration = Duration::from_millis(3);
@@ -51,13 +57,6 @@ const ASK_COMPACTED_AFTER: Duration = Duration::from_secs(2);
 
 /// How often the cache looks for a better home.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
-
-/// A relay is far if its round trip is more than twice the nearest's, by this much.
-const NEARBY: Duration = Duration::from_millis(5);
-
-/// After a long outage, the site's relays have this long to reach the nodes before its caches turn to
-/// those. Each would fetch the whole backlog over the site's line.
-const RELAYS_FIRST_FOR: Duration = Duration::from_secs(3);
 
 /// What the policy may know of the rest of its cache.
 #[derive(Clone, Copy, Debug)]
@@ -128,7 +127,16 @@ pub(crate) struct Homes {
     /// When the site last had a home and a standby, and when it last had not.
     site_well_at: Moment,
     site_ill_at: Option<Moment>,
+    /// When a node last served it that had been its home for some time.
+    sheltered_at: Option<Moment>,
+    lifeline: Lifeline,
+    /// The latest deadline that it has had, or else its start.
+    served_until: Moment,
     next_tick: Moment,
+    /// What that was after the last tick.
+    planned_tick: Moment,
+    /// Whether the last tick ended a stall of the cache's own, and so gave up on nobody.
+    is_listening: bool,
 }
 
 impl Homes {
@@ -155,7 +163,12 @@ impl Homes {
             review_at: now,
             site_well_at: now,
             site_ill_at: None,
+            sheltered_at: None,
+            lifeline: Lifeline::new(now),
+            served_until: now,
             next_tick: now,
+            planned_tick: now,
+            is_listening: false,
         }
     }
 
@@ -179,6 +192,21 @@ impl Homes {
         !self.has_site || self.site_ill_at.is_some()
     }
 
+    pub(crate) fn lifeline(&self) -> Option<NodeName> {
+        self.lifeline.node
+    }
+
+    /// A dial or a link to `relay` has failed.
+    pub(crate) fn note_absent(&mut self, now: Moment, relay: RelayId) {
+        if self.lifeline.leads_to(relay) {
+            self.drop_lifeline(now);
+        }
+    }
+
+    pub(crate) fn follows_a_node(&self) -> bool {
+        self.contacts.iter().any(|it| it.is_node() && it.talk.is_some())
+    }
+
     pub(crate) fn uses_nodes(&self) -> bool {
         !self.has_site || self.home().is_some_and(Contact::is_node)
     }
@@ -200,6 +228,9 @@ impl Homes {
 
     pub(crate) fn set_connected(&mut self, now: Moment, relay: RelayId, is_connected: bool) {
         let index = self.index_of(relay);
+        if !is_connected {
+            self.note_absent(now, relay);
+        }
         self.contacts[index].set_connected(is_connected);
         if self.stay.as_ref().is_some_and(|stay| stay.contact == index) {
             self.end_stay(now, Motive::Closed);
@@ -228,6 +259,8 @@ impl Homes {
         if is_renewal && let Some(late_by) = contact.renewed(now, sent, grant) {
             self.lateness.observe(now, late_by, contact.distance.get());
         }
+        let next_turn = contact.next_turn.max(contact.cycle) * 9 / 8 + contact.distance.get();
+        self.lifeline.note_service(now, contact, next_turn);
         let Some(talk) = &mut contact.talk else { return };
         let length = lease.length.saturating_sub(grant.held);
         if is_renewal {
@@ -255,6 +288,7 @@ impl Homes {
         let is_flowing = upto.is_none_or(|upto| upto < contact.latest);
         if is_flowing {
             contact.hear_bytes();
+            self.lifeline.note_service(now, contact, FLOWING);
         }
         if let Some(stay) = self.stay.as_mut().filter(|stay| stay.contact == index) {
             stay.fed_at = now;
@@ -311,15 +345,32 @@ impl Homes {
         self.contacts.iter().all(|it| it.lacks_log || !it.is_well(now) || it.is_node() && !is_node)
     }
 
-    /// Does all that is due.
-    pub(crate) fn tick(&mut self, now: Moment, cache: Situation, mut call: impl FnMut(Call)) {
+    /// Does all that is due. `nodes` are those that the cache's log names.
+    pub(crate) fn tick(
+        &mut self,
+        now: Moment,
+        cache: Situation,
+        nodes: &[NodeAddress],
+        mut call: impl FnMut(Call),
+    ) {
+        self.served_until = self.served_until.max(cache.deadline);
+        self.lifeline.excuse_stall(now, self.planned_tick);
+        let has_stalled = now >= self.planned_tick + OWN_STALL && self.stay.is_some();
+        self.is_listening = has_stalled && !self.is_listening;
         for index in 0..self.contacts.len() {
             if self.contacts[index].redial_at().is_some_and(|at| at <= now) {
-                call(Call::Redial(self.contacts[index].id));
-                self.set_connected(now, self.contacts[index].id, false);
+                let relay = self.contacts[index].id;
+                if self.contacts[index].is_node() && !self.wants_nodes() {
+                    self.note_absent(now, relay);
+                } else {
+                    call(Call::Redial(relay));
+                    self.set_connected(now, relay, false);
+                }
             }
         }
-        self.reconsider(now, cache);
+        if !self.is_listening {
+            self.reconsider(now, cache, nodes);
+        }
         self.register(now);
         self.finish_move(now, cache, &mut call);
         for index in 0..self.contacts.len() {
@@ -331,14 +382,17 @@ impl Homes {
             self.give_up_at(now, cache),
             self.stall_at(cache),
             self.left.and(Some(self.review_at)),
+            self.is_listening.then(|| now + JITTER),
+            self.has_site.then_some(self.lifeline.site_overdue_at),
         ];
         let timers = timers.chain(own).flatten().filter(|&at| at > now);
         // A review can wait for the next turn, and so costs a crowded machine no wake-up.
         let review_in = self.home().map_or(REVIEW_EVERY, |it| REVIEW_EVERY.max(4 * it.cycle));
         self.next_tick = timers.fold(self.review_at.max(now + review_in), Moment::min);
+        self.planned_tick = self.next_tick;
     }
 
-    fn reconsider(&mut self, now: Moment, cache: Situation) {
+    fn reconsider(&mut self, now: Moment, cache: Situation, nodes: &[NodeAddress]) {
         if let Some(stay) = &mut self.stay
             && (std::mem::replace(&mut stay.applied, cache.applied) < cache.applied
                 || self.contacts[stay.contact].latest <= cache.received)
@@ -359,14 +413,15 @@ impl Homes {
             self.contacts[contact].lacks_log |= has_stalled;
             self.moves += u32::from(is_overdue);
             self.stalls += u32::from(has_stalled);
-        } else if now < self.review_at {
+        } else if now < self.review_at && !self.has_site_changed(now) {
             return;
         }
         let silences = self.contacts.iter().filter_map(Contact::silent_at).filter(|&at| at > now);
         self.review_at = silences.fold(now + REVIEW_EVERY, Moment::min);
         self.review_site(now, cache);
+        self.review_lifeline(now, nodes);
         let home = self.stay.as_ref().map(|stay| stay.contact);
-        let best = self.best(now, cache, is_overdue || has_stalled, |_| true);
+        let best = self.best(now, is_overdue || has_stalled, |_| true);
         // Each move gives up the answer that is on its way, which may take the relay a whole cycle.
         let is_busy = self.stay.as_ref().zip(self.home()).is_some_and(|(stay, home)| {
             let is_at_work = now < stay.flowing_until.max(stay.since + 2 * home.cycle);
@@ -398,44 +453,6 @@ impl Homes {
                 talk.owed.get_or_insert(false);
             }
         }
-    }
-
-    /// A home that works is kept, unless a better one has been well for a while.
-    fn best(
-        &self,
-        now: Moment,
-        cache: Situation,
-        has_failed: bool,
-        is_free: impl Fn(usize) -> bool,
-    ) -> Option<usize> {
-        let site = || self.contacts.iter().filter(|it| !it.is_node() && it.is_connected);
-        let is_long_outage = now >= cache.deadline + RELAYS_FIRST_FOR && site().next().is_some();
-        let is_site_coming = site().any(|it| {
-            it.readiness == Readiness::CatchingUp && now < it.advanced_at + RELAYS_FIRST_FOR
-        });
-        let is_eligible = |it: &Contact| {
-            let must_wait = is_site_coming || now < it.ready_since + RELAYS_FIRST_FOR;
-            let is_barred = it.is_node() && is_long_outage && must_wait;
-            it.readiness != Readiness::Starting && now >= it.compacted_until && !is_barred
-        };
-        let well = self.contacts.iter().filter(|it| it.is_well(now));
-        let nearest = well.map(|it| it.distance.get()).min().unwrap_or_default();
-        let home = self.stay.as_ref().map(|stay| stay.contact);
-        let order = |&(index, it): &(usize, &Contact)| {
-            let is_home = home == Some(index);
-            let has_failed = (is_home && has_failed, it.lacks_log);
-            let shunned_until = if is_home { now } else { it.shunned_until.max(now) };
-            let fitness = (it.is_silent(now), it.readiness.max(Readiness::Reluctant));
-            let is_far = it.distance.get() > 2 * nearest + NEARBY;
-            let is_elsewhere = self.has_site && it.is_node();
-            (fitness, has_failed, is_elsewhere, is_far, shunned_until, it.readiness, it.rank)
-        };
-        let eligible = self
-            .contacts
-            .iter()
-            .enumerate()
-            .filter(|&(index, it)| is_free(index) && is_eligible(it));
-        eligible.min_by_key(order).map(|(index, _)| index)
     }
 
     fn end_stay(&mut self, now: Moment, motive: Motive) {

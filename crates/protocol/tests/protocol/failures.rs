@@ -91,7 +91,7 @@ fn a_site_that_loses_all_its_relays_turns_to_the_nodes_and_refuses_nothing() {
         world.freeze(site.iter().copied().map(At::Relay));
         assert!(world.keep_writing(ms(10), ms(4_000)) <= ms(400));
         let lapse = world.longest_lapse(0..3);
-        assert!(lapse < ms(if relays == 1 { 200 } else { 900 }), "{lapse:?} with {relays}");
+        assert!(lapse < ms(200), "{lapse:?} with {relays}");
         world.release();
         world.run(ms(12_000));
         assert!((0..3).all(|cache| site.contains(&world.home(cache))));
@@ -145,14 +145,6 @@ fn a_large_site_whose_relays_alone_are_cut_off_moves_to_the_nodes_in_shifts() {
         replica.tick(world.now);
         assert!(replica.wants_nodes(), "a cache that loses its node keeps the others");
     }
-}
-
-#[test]
-#[should_panic(expected = "some caches still refuse")]
-fn known_issue_a_large_site_whose_relays_alone_are_cut_off_refuses_for_many_seconds() {
-    let mut world = large_site_with_its_relays_cut_off();
-    world.run(ms(5_000));
-    assert!((0..48).all(|cache| world.check(cache).is_some()), "some caches still refuse");
 }
 
 #[test]

@@ -53,6 +53,62 @@ fn watch(world: &mut World, scene: &str, healthy: usize) {
     assert!(lapse < GRACE_PERIOD, "checks were refused");
 }
 
+/// How many dials the caches have made to the nodes.
+fn dials_to_nodes(world: &World) -> u64 {
+    let is_to_node = |ends: &(At, At)| matches!(ends, (At::Cache(_), At::Relay(0..5)));
+    world.dials.iter().filter(|(ends, _)| is_to_node(ends)).map(|(_, count)| count).sum()
+}
+
+/// Runs for so many `seconds`, in none of which the caches may dial the nodes more than `most` times.
+fn run_calmly(world: &mut World, scene: &str, seconds: u32, most: usize) {
+    let dials = |_| {
+        let before = dials_to_nodes(world);
+        world.run(ms(1_000));
+        dials_to_nodes(world) - before
+    };
+    let dials = Vec::from_iter((0..seconds).map(dials));
+    println!("{scene}: dials in each second: {dials:?}");
+    assert!(dials.iter().all(|&it| it <= most as u64), "a stampede when {scene}: {dials:?}");
+}
+
+/// In a stampede, each cache would dial 5 times at once.
+fn stall_the_nodes_and_cut_off_the_relays(sites: usize) {
+    let caches = 200 * sites;
+    let mut world = World::new(5);
+    for site in 1..=sites {
+        let pair = world.add_site(2, ms((150 * site / sites) as u64));
+        world.add_caches(200, &pair);
+    }
+    world.settle_for(ms(8_000));
+    for seconds in [1, 3] {
+        (0..3).for_each(|node| world.freeze_machine(node));
+        run_calmly(&mut world, "most nodes stall", seconds, caches);
+        world.release();
+        run_calmly(&mut world, "they return", 2, caches);
+        assert!((0..caches).all(|cache| world.check(cache).is_some()));
+    }
+    run_calmly(&mut world, "the links are replaced", 10, caches / 5);
+    world.longest_lapse(0..caches);
+    world.hold(|from, to, _| {
+        matches!((from, to), (At::Relay(5..), At::Node(_)) | (At::Node(_), At::Relay(5..)))
+    });
+    run_calmly(&mut world, "all relays lose the nodes", 3, caches);
+    let lapse = world.longest_lapse(0..caches);
+    println!("a lapse of {lapse:.0?}");
+    assert!(lapse < GRACE_PERIOD / 2, "{lapse:?}");
+}
+
+#[test]
+fn large_sites_neither_stampede_the_nodes_nor_refuse_while_those_serve() {
+    stall_the_nodes_and_cut_off_the_relays(2);
+}
+
+#[test]
+#[ignore = "takes minutes: journal/runs/virtual-fleets.md has the command"]
+fn ten_thousand_caches_neither_stampede_the_nodes_nor_refuse_while_those_serve() {
+    stall_the_nodes_and_cut_off_the_relays(SITES);
+}
+
 #[test]
 #[ignore = "takes minutes: journal/runs/virtual-fleets.md has the command"]
 fn ten_thousand_caches_in_fifty_sites_refuse_only_where_they_are_cut_off() {

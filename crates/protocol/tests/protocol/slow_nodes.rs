@@ -7,7 +7,7 @@ use inforce_protocol::Moment;
 use inforce_protocol::policy::{DelayMeter, Probe};
 
 use crate::waits::fleet;
-use crate::world::{ms, node};
+use crate::world::{At, ms, node};
 
 #[test]
 fn a_slow_nodes_relay_is_left_at_once_and_used_only_once_no_other_answers() {
@@ -16,10 +16,40 @@ fn a_slow_nodes_relay_is_left_at_once_and_used_only_once_no_other_answers() {
     world.add_caches(30, &[]);
     world.run(ms(20));
     assert!((0..60).all(|cache| world.home(cache) != 0));
-    world.freeze([1, 2].map(crate::world::At::Relay));
+    world.freeze([1, 2].map(At::Relay));
     world.run(ms(500));
     assert!((0..30).all(|cache| world.home(cache) == 0 && world.check(cache).is_some()));
     assert!(world.longest_lapse(0..30) < Duration::from_millis(100));
+}
+
+#[test]
+fn late_grants_from_the_other_nodes_send_no_cache_to_a_slow_one() {
+    let mut world = fleet(30);
+    world.tell_relay(0, |upstream, _| upstream.set_slow(true));
+    world.run(ms(2_000));
+    for late in [1, 2] {
+        world.freeze([At::Relay(late)]);
+        for step in 0..500 {
+            world.run(ms(1));
+            assert!((0..30).all(|cache| world.home(cache) != 0), "after {step} ms");
+            if step == 30 {
+                world.release();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_cache_that_has_stalled_reads_what_has_come_before_it_gives_up_on_its_home() {
+    let mut world = fleet(1);
+    let home = world.home(0);
+    world.freeze([At::Cache(0)]);
+    world.run(ms(300));
+    world.tell_cache(0, |_, _| ());
+    assert_eq!(world.home(0), home);
+    world.release();
+    world.run(ms(50));
+    assert!(world.home(0) == home && world.check(0).is_some());
 }
 
 /// Five nodes probe each other for 10 s. In a given millisecond, a node takes `delay_ms` over all

@@ -145,7 +145,8 @@ pub(crate) struct Cache {
     /// The longest that a check has had to wait, since the last [`World::longest_lapse`].
     lapse: Duration,
     site: Vec<usize>,
-    uses_nodes: bool,
+    /// The nodes that it has dialed, and not hung up on.
+    nodes: BTreeSet<usize>,
 }
 
 pub(crate) struct World {
@@ -277,7 +278,7 @@ impl World {
             reload: None,
             lapse: Duration::ZERO,
             site: site.to_vec(),
-            uses_nodes: false,
+            nodes: BTreeSet::new(),
         });
         let distance =
             site.first().and_then(|relay| self.distances.get(&At::Relay(*relay))).copied();

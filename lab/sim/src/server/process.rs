@@ -398,10 +398,10 @@ impl<I: Index> Process<I> {
     /// Dials its site's relays and, if it wants them, the nodes that its state or its operator names.
     fn dial_relays(&mut self, env: &mut Env, host: &Host) {
         let mut wanted = host.site_relays.clone();
-        if self.replica.wants_nodes() {
-            let seeds = host.seeds.as_ref().unwrap_or(&env.log().last().roster);
-            wanted.extend(self.region.state().members.union(seeds).copied().map(RelayAt::Node));
-        }
+        let seeds = host.seeds.as_ref().unwrap_or(&env.log().last().roster);
+        let state = self.region.state();
+        let nodes = state.members.union(seeds).filter(|it| self.replica.wants_node(it.name()));
+        wanted.extend(nodes.copied().map(RelayAt::Node));
         let (new, dropped) = self.dials.keep(&wanted);
         dropped
             .into_iter()

@@ -115,12 +115,9 @@ impl<M: Model> World<M> {
         self.servers[culprit.0].host.slow = (self.env.now + grace + WATCH, ms(300));
         self.run_for(grace)?;
         let refusals = self.servers[culprit.0].host.refusals.get();
-        // Where each lease takes a detour, that is no more than the lag that a relay expects.
-        let is_tolerated = !self.detour(&self.servers[culprit.0]).is_zero();
-        let wait = if is_tolerated { lease + FALLS_DUE } else { Duration::ZERO };
-        self.watch(&[culprit], WATCH, wait)?;
+        self.watch(&[culprit], WATCH, Duration::ZERO)?;
         require!(
-            is_tolerated || self.servers[culprit.0].host.refusals.get() == refusals,
+            self.servers[culprit.0].host.refusals.get() == refusals,
             Stuck,
             "{culprit} has refused"
         );
@@ -198,12 +195,14 @@ impl<M: Model> World<M> {
         self.run_for(LEFT_WITHIN)?;
         self.servers[cache.0].crash();
         self.servers[cache.0].host.start_after(&mut self.env, Duration::ZERO);
-        let is_followed = |it: &Self| {
-            it.servers
-                .iter()
-                .any(|server| server.home() == Some(slow) && server.host.has_lease_at(it.env.now))
-        };
-        let followed = self.run_until(3 * WATCH, is_followed)?;
+        let follows = |it: &Self, id: usize| it.servers[id].home() == Some(slow);
+        let followers = |it: &Self| (0..it.servers.len()).filter(|&id| follows(it, id)).count();
+        // Until its first lease, the new cache may ask that node for log which the others no longer have.
+        let others_follow = |it: &Self| followers(it) > usize::from(follows(it, cache.0));
+        let has_lease = |it: &Self| it.servers[cache.0].host.has_lease_at(it.env.now);
+        self.run_until(WATCH, |it| followers(it) > 0 || !has_lease(it))?;
+        self.run_until(WATCH, |it| others_follow(it) || has_lease(it))?;
+        let followed = self.run_until(3 * WATCH, |it| followers(it) > 0)?;
         require!(!followed, Stuck, "a cache follows {slow}, which is {DELAY:?} late");
         self.delay(slow.party(), Duration::ZERO, false);
         Ok(Some(Count::SlowNodesShunned))
@@ -229,8 +228,9 @@ impl<M: Model> World<M> {
         }
         // The servers of a site that had one relay turn to the nodes, and each check waits a round trip.
         let lapse = ms(25) + 3 * self.prompt();
-        self.watch_lapses(&[], 2 * WATCH, self.longest_relay_lease(), lapse)?;
-        self.watch_lapses(&[], WATCH, Duration::ZERO, self.detour(&self.servers[cache.0]))?;
+        self.watch_lapses(&[], WATCH, self.longest_relay_lease(), lapse)?;
+        // Nobody notices that it returns.
+        self.watch_lapses(&[], 2 * WATCH, Duration::ZERO, self.detour(&self.servers[cache.0]))?;
         Ok(Some(Count::DeadRelaysLeft))
     }
 

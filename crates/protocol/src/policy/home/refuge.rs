@@ -1,4 +1,4 @@
-//! When a site's cache keeps links to the nodes.
+//! When a site's cache keeps links to all the nodes, and not just [to one](super::lifeline).
 //!
 //! The nodes are the refuge of a site whose relays have died. But if a relay lives and says that it
 //! cannot serve, the trouble is probably at the nodes, and every other site has it too. Were all their
@@ -11,21 +11,25 @@ use super::{Contact, Homes, Situation, rank};
 use crate::{GRACE_PERIOD, Moment, Readiness};
 
 /// The nodes are dialed once a site has had no standby for this long, and kept for longer.
-const DIAL_NODES_AFTER: Duration = Duration::from_millis(250);
+pub(super) const DIAL_NODES_AFTER: Duration = Duration::from_millis(250);
 const KEEP_NODES_FOR: Duration = Duration::from_secs(5);
 
 /// About this many servers of a site scout at a time, each for this long.
 const SCOUTS: u32 = 16;
 const SCOUTS_FOR: Duration = Duration::from_secs(5);
 
-const _: () = assert!(super::RELAYS_FIRST_FOR.as_secs() < SCOUTS_FOR.as_secs());
+/// After an outage of the nodes, a site's relays serve again within this. A cache that a node has served
+/// for longer knows that the trouble is theirs, and awaits no turn if it loses that node.
+const SHELTERED_AFTER: Duration = Duration::from_secs(3);
+
+const _: () = assert!(super::choice::RELAYS_FIRST_FOR.as_secs() < SCOUTS_FOR.as_secs());
 
 impl Homes {
     pub(super) fn review_site(&mut self, now: Moment, cache: Situation) {
         let well = self.contacts.iter().filter(|it| !it.is_node() && it.is_well(now)).count();
         let is_node_well = |it: &Contact| it.is_node() && it.is_well(now);
-        let has_no_other =
-            well == 0 && self.wants_nodes() && self.contacts.iter().any(is_node_well);
+        let has_a_node = self.contacts.iter().any(is_node_well);
+        let has_dialed = self.wants_nodes();
         if well >= 2 {
             self.site_well_at = now;
         } else if now >= self.site_well_at + DIAL_NODES_AFTER || well == 0 && !self.lease.is_zero()
@@ -36,7 +40,14 @@ impl Homes {
         let is_away = refuge.is_some();
         let is_served_there =
             refuge.is_some_and(|it| it.readiness.grants() || now < cache.deadline);
-        let must_wait = !is_served_there && !has_no_other && self.awaits_its_turn(now, cache);
+        if is_served_there && self.stay.as_ref().is_some_and(|it| now >= it.since + SHELTERED_AFTER)
+        {
+            self.sheltered_at = Some(now);
+        }
+        let has_lost_shelter =
+            !has_a_node && self.sheltered_at.is_some_and(|at| now < at + GRACE_PERIOD);
+        let stays = has_dialed && (is_served_there || well == 0 && has_a_node);
+        let must_wait = !stays && !has_lost_shelter && self.awaits_its_turn(now, cache);
         self.site_ill_at.take_if(|at| must_wait || now >= *at + KEEP_NODES_FOR && !is_away);
     }
 

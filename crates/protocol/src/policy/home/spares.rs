@@ -1,7 +1,8 @@
 //! The relays that a cache follows besides its home. Each sends it ranges and leases as the home does.
 //!
-//! A cache has spares in three cases:
+//! A cache has spares in four cases:
 //! - It has moved, and the new home has yet to grant a lease that it can use. So a wrong move costs nothing.
+//! - Its site's next lease is overdue, so a node [stands in](super::lifeline).
 //! - Several nodes' relays are alone and none is better, so it needs a partial lease from each (T12).
 //! - It is so far away, with so short a lease, that a move would outlast the grace period.
 
@@ -40,7 +41,8 @@ impl Homes {
         let is_moving = !is_served && self.left.is_some_and(|(.., at)| now < at + LONGEST_MOVE);
         let alone = self.contacts.iter().filter(|it| it.readiness == Readiness::Alone).count();
         let is_split = !is_served && alone > 1;
-        let followed = self.always_followed(now, cache);
+        let mut followed = self.always_followed(now);
+        followed.extend(self.stand_in(now));
         for (index, contact) in self.contacts.iter_mut().enumerate() {
             let is_wanted =
                 followed.contains(&index) || is_split && contact.readiness == Readiness::Alone;
@@ -71,13 +73,13 @@ impl Homes {
     }
 
     /// The home, and for a cache that is too far to move, so many more that no minority has them all.
-    fn always_followed(&self, now: Moment, cache: Situation) -> SmallVec<[usize; 4]> {
+    fn always_followed(&self, now: Moment) -> SmallVec<[usize; 4]> {
         let mut followed = SmallVec::from_iter(self.stay.as_ref().map(|stay| stay.contact));
         let granting = || self.contacts.iter().filter(|it| it.readiness.grants());
         let nearest = granting().map(|it| it.distance.get()).min().unwrap_or_default();
         if nearest > TOO_FAR_TO_MOVE.max(self.lease) {
             for _ in 0..granting().count() / 2 {
-                followed.extend(self.best(now, cache, false, |index| !followed.contains(&index)));
+                followed.extend(self.best(now, false, |index| !followed.contains(&index)));
             }
         }
         followed

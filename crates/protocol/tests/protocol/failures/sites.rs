@@ -1,64 +1,109 @@
-//! Failures that cost a site, or those who wait for it, more than they should. Each is an open bug.
+//! What the failure of all its relays, or of its line, costs a site and those who wait for it.
 
-use inforce_protocol::cache::Settings;
 use inforce_protocol::{DEFAULT_LONGEST_LEASE, FromRelay, GRACE_PERIOD, Standing};
 
 use crate::world::{At, Message, ONE, World, ms};
 
 /// A site of 2 relays and 2 caches, at this round trip from the nodes.
 fn site_at(round_trip_ms: u64, trusts_clock: bool) -> (World, Vec<usize>) {
+    site_of(2, round_trip_ms, trusts_clock)
+}
+
+fn site_of(servers: usize, round_trip_ms: u64, trusts_clock: bool) -> (World, Vec<usize>) {
     let mut world = World::with(3, trusts_clock, DEFAULT_LONGEST_LEASE);
     let site = world.add_site(2, ms(round_trip_ms));
-    world.add_caches(2, &site);
+    world.add_caches(servers, &site);
     world.settle_for(ms(20_000));
     (world, site)
 }
 
-#[test]
-#[should_panic(expected = "checks outwait the grace period")]
-fn known_issue_a_distant_site_refuses_when_all_its_relays_fall_silent() {
-    let (mut world, site) = site_at(200, false);
-    world.freeze(site.into_iter().map(At::Relay));
-    // This world keeps every link open, but a real cache dials the nodes only once it wants them.
-    world.hold(|from, to, _| matches!((from, to), (At::Relay(0..3), At::Cache(0))));
-    while !world.caches[0].replica.wants_nodes() {
-        world.run(ms(1));
-    }
-    world.holds = None;
-    (0..3).for_each(|relay| world.hang_up(relay, 0));
-    world.run(ms(5_000));
-    assert!(world.check(0).is_some());
-    let lapse = world.longest_lapse([0]);
-    assert!(lapse < GRACE_PERIOD, "checks outwait the grace period: {lapse:?}");
-}
-
-#[test]
-#[should_panic(expected = "a new cache shuns the nodes")]
-fn known_issue_a_new_cache_waits_for_relays_that_are_cut_off() {
-    let (mut world, site) = site_at(20, true);
-    world.hold(|from, to, _| {
-        matches!((from, to), (At::Relay(3..), At::Node(_)) | (At::Node(_), At::Relay(3..)))
+fn cut_relays_from_nodes(world: &mut World) {
+    let nodes = world.nodes.len();
+    world.hold(move |from, to, _| match (from, to) {
+        (At::Relay(relay), At::Node(_)) | (At::Node(_), At::Relay(relay)) => relay >= nodes,
+        _ => false,
     });
-    world.run(ms(7_000));
-    assert!(world.check(0).is_some() && world.home(0) < 3);
-    let new = world.add_cache(Settings::default(), &site);
-    world.run(ms(2_500));
-    assert!(world.check(new).is_some(), "a new cache shuns the nodes");
 }
 
 #[test]
-#[should_panic(expected = "writes wait for the site again")]
-fn known_issue_a_site_that_returns_delays_writes_for_one_more_lease() {
-    let (mut world, _) = site_at(150, false);
-    assert!(world.keep_writing(ms(10), ms(2_000)) < ms(200));
-    let is_inside = |it| !matches!(it, At::Node(_) | At::Relay(0..3));
-    world.hold(move |from, to, _| is_inside(from) != is_inside(to));
-    world.keep_writing(ms(10), ms(5_000));
-    // The old links still deliver what the site had sent, but it listens only to its new ones.
-    world.held.retain(|(from, _, it)| is_inside(*from) || matches!(it, Message::Dialed));
-    world.release();
-    let wait = world.keep_writing(ms(10), ms(3_000));
-    assert!(wait <= ms(375), "writes wait for the site again: {wait:?}");
+fn a_distant_site_refuses_nothing_when_all_its_relays_fall_silent() {
+    for trusts_clock in [true, false] {
+        for round_trip in [85, 150, 200, 300] {
+            let (mut world, site) = site_at(round_trip, trusts_clock);
+            world.freeze(site.into_iter().map(At::Relay));
+            world.keep_writing(ms(10), ms(5_000));
+            let lapse = world.longest_lapse(0..2);
+            assert!(lapse < ms(120 + 2 * round_trip), "{lapse:?} at {round_trip}, {trusts_clock}");
+        }
+    }
+}
+
+#[test]
+fn a_site_of_any_size_refuses_nothing_when_its_relays_lose_the_nodes() {
+    for trusts_clock in [true, false] {
+        for (servers, round_trip) in [(2, 2), (2, 200), (48, 2), (48, 200), (200, 85)] {
+            let (mut world, _) = site_of(servers, round_trip, trusts_clock);
+            cut_relays_from_nodes(&mut world);
+            world.keep_writing(ms(50), ms(6_000));
+            let lapse = world.longest_lapse(0..servers);
+            let case = format!("{servers} servers at {round_trip}, {trusts_clock}");
+            assert!(lapse < ms(120 + 2 * round_trip), "{lapse:?} for {case}");
+        }
+    }
+}
+
+#[test]
+fn a_large_site_that_has_turned_to_the_nodes_outlives_one_of_those() {
+    let (mut world, _) = site_of(100, 20, true);
+    cut_relays_from_nodes(&mut world);
+    world.run(ms(4_500));
+    world.freeze_machine(0);
+    world.run(ms(5_000));
+    let lapse = world.longest_lapse(0..100);
+    assert!(lapse < GRACE_PERIOD, "{lapse:?}");
+}
+
+#[test]
+fn a_large_site_replaces_its_links_to_a_dead_node_before_it_needs_them() {
+    let (mut world, _) = site_of(100, 20, true);
+    world.freeze_machine(0);
+    world.run(ms(9_000));
+    cut_relays_from_nodes(&mut world);
+    world.run(ms(3_000));
+    let lapse = world.longest_lapse(0..100);
+    assert!(lapse < ms(160), "{lapse:?}");
+}
+
+#[test]
+fn a_new_cache_turns_to_the_nodes_at_once_if_its_relays_are_cut_off() {
+    for servers in [2, 100] {
+        let (mut world, site) = site_of(servers, 20, true);
+        cut_relays_from_nodes(&mut world);
+        world.run(ms(7_000));
+        world.add_caches(8, &site);
+        world.run(ms(600));
+        let new = &world.caches[servers..];
+        assert!(new.iter().all(|it| it.deadline + ms(50) > world.now), "beside {servers} servers");
+    }
+}
+
+#[test]
+fn no_write_waits_for_the_requests_that_a_site_had_sent_before_it_was_cut_off() {
+    for (trusts_clock, is_written_meanwhile) in [(false, true), (false, false), (true, true)] {
+        let (mut world, _) = site_at(150, trusts_clock);
+        assert!(world.keep_writing(ms(10), ms(2_000)) < ms(200));
+        let is_inside = |it| !matches!(it, At::Node(_) | At::Relay(0..3));
+        world.hold(move |from, to, _| is_inside(from) != is_inside(to));
+        match is_written_meanwhile {
+            true => _ = world.keep_writing(ms(10), ms(5_000)),
+            false => world.run(ms(5_000)),
+        }
+        // The old links still deliver what the site had sent, but it listens only to its new ones.
+        world.held.retain(|(from, _, it)| is_inside(*from) || matches!(it, Message::Dialed));
+        world.release();
+        let wait = world.keep_writing(ms(10), ms(3_000));
+        assert!(wait < ms(200), "{wait:?}, {trusts_clock}, {is_written_meanwhile}");
+    }
 }
 
 /// A scoped relay says so when any of its stores is bound, since it then loads afresh.

@@ -299,7 +299,9 @@ impl World {
     fn cache_hears(&mut self, number: usize, from: usize, message: Message) {
         let now = self.now;
         let cache = &mut self.caches[number];
+        let has_hung_up = from < self.nodes.len() && !cache.nodes.contains(&from);
         match message {
+            Message::Dialed | Message::FromRelay(_) if has_hung_up => {}
             Message::Dialed => {
                 let Relay { id, table, links, linked, .. } = &mut self.relays[from];
                 let link = *links.entry(number).or_insert(linked.len());
@@ -342,12 +344,24 @@ impl World {
         self.carry_out(number);
         self.caches[number].replica.tick(self.now);
         self.carry_out(number);
+        (0..self.nodes.len()).for_each(|relay| self.match_link(number, relay));
+        self.wake(At::Cache(number), self.caches[number].replica.next_tick());
+    }
+
+    /// A cache has a link to the relay inside a node only for as long as it wants one.
+    fn match_link(&mut self, number: usize, relay: usize) {
         let cache = &mut self.caches[number];
-        let due = cache.replica.next_tick();
-        if cache.replica.wants_nodes() && !std::mem::replace(&mut cache.uses_nodes, true) {
-            (0..self.nodes.len()).for_each(|relay| self.dial(At::Cache(number), At::Relay(relay)));
+        if matches!(self.relays[relay].id, RelayId::Node(name) if cache.replica.wants_node(name)) {
+            if cache.nodes.insert(relay) {
+                self.dial(At::Cache(number), At::Relay(relay));
+            }
+        } else if cache.nodes.remove(&relay) {
+            cache.replica.disconnected(self.now, self.relays[relay].id);
+            self.hang_up(relay, number);
+            let ends = [At::Cache(number), At::Relay(relay)];
+            self.held
+                .retain(|(from, to, _)| !(ends.contains(from) && ends.contains(to) && from != to));
         }
-        self.wake(At::Cache(number), due);
     }
 
     fn carry_out(&mut self, number: usize) {
