@@ -33,7 +33,8 @@ const PARTS_AHEAD: usize = 16;
 /// While the nodes are out of reach, 1 failure in this many is logged.
 const LOG_ONE_IN: u32 = 32;
 
-/// A cache turns to the nodes once none of its site's relays has taken a link for this long.
+/// A cache turns to the nodes once none of its site's relays has taken a link for this long. One that
+/// has no state and reaches no node does not count.
 const SITE_GONE_AFTER: Duration = Duration::from_secs(2);
 
 /// Or once they have sent no snapshot for this long. Before that they may be loading their own, over a
@@ -48,6 +49,8 @@ enum Failure {
     Silent,
     #[error("it stalled or sent something else")]
     NoSnapshot,
+    #[error("it has no state, and reaches no node")]
+    Stranded,
     #[error(
         "it knows of no scope for this server that is within its own: see `inforce cert scope`"
     )]
@@ -93,6 +96,7 @@ impl Download<'_> {
                 continue;
             }
             records.post();
+            let spared_before = nodes_spared_until;
             let attempt = async {
                 let purpose = if sharer.is_some() { Purpose::Share } else { Purpose::Feed };
                 let link = dials.dial(self.dialer, upstream, purpose, failures).await;
@@ -116,6 +120,8 @@ impl Download<'_> {
             if matches!(error, Failure::Contested(..) | Failure::Replaced(..) | Failure::Uncovered)
             {
                 nodes_spared_until = began;
+            } else if matches!(error, Failure::Stranded) {
+                nodes_spared_until = spared_before;
             }
             if matches!(error, Failure::Contested(..)) && contested.insert(upstream) {
                 tracing::error!(%upstream, %error, "refusing checks");
@@ -157,6 +163,7 @@ impl Download<'_> {
         let (shown, outcome) = match stream::receive_frame(link).await?.decode()? {
             FromFeeder::Records(shown) => (shown, Ok(())),
             FromFeeder::Uncovered(shown) => (shown, Err(Failure::Uncovered)),
+            FromFeeder::Stranded(shown) => (shown, Err(Failure::Stranded)),
             _ => return Err(Failure::NoSnapshot),
         };
         let holder = &link.peer_certificate().holder;

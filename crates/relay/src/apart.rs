@@ -17,9 +17,9 @@ use inforce_feed::{Lender, Snapshots};
 use inforce_http::{Endpoint, ListenError, TlsFiles};
 use inforce_index::machine::MachineClock;
 use inforce_link::{Arrival, Dialer, Identity, Limits, Link, LinkError, Listener, Purpose};
-use inforce_protocol::{ClockSetting, NodeAddress, RecordRequest};
+use inforce_protocol::{ClockSetting, FromFeeder, NodeAddress, RecordRequest, SignedRecord};
 use tokio::runtime::{Builder, Handle};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use self::region::Region;
 use crate::{Relay, Runtimes, past};
@@ -137,11 +137,20 @@ async fn greet(relay: &Arc<Relay>, region: &Region, arrival: Arrival) -> Result<
         (Purpose::Lease, Identity::Cache(server)) => relay.serve_cache(server, link),
         (Purpose::Feed | Purpose::Share, Identity::Cache(_)) => {
             let records = relay.hub.lock().upstream.shown_to(None);
+            if region.position().is_none() && !relay.hub.lock().upstream.reaches_a_node() {
+                return send_elsewhere(link, records).await;
+            }
             relay.lender.serve(purpose, link, records, || region.scopes_to_lend_by(relay)).await
         }
         (Purpose::Records, Identity::Cache(_)) => take_records(relay, link).await,
         (_, identity) => Err(LinkError::Forbidden { identity: identity.into(), purpose }),
     }
+}
+
+/// The request is read first, since a socket that is closed with data unread may lose the answer.
+async fn send_elsewhere(mut link: Link, records: Vec<SignedRecord>) -> Result<(), LinkError> {
+    timeout(HELLO_TIMEOUT, link.receive_frame()).await.unwrap_or(Err(LinkError::TimedOut))?;
+    link.send(&FromFeeder::Stranded(records)).await
 }
 
 /// H5: a cache gets one request to a link, which bounds the checks of signatures that it can cause.

@@ -1,5 +1,7 @@
 //! Servers behind relays that run apart from the nodes, while those stop, die and are cut off.
 
+mod stateless;
+
 use std::time::Duration;
 
 use inforce_faults::Flow;

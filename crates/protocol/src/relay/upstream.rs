@@ -157,6 +157,11 @@ impl Upstream {
         self.news.readiness
     }
 
+    /// Whether it has a link to any node.
+    pub fn reaches_a_node(&self) -> bool {
+        self.nodes.values().any(|it| it.is_connected)
+    }
+
     /// The founding records for a cache of the `asker`'s history, or of none.
     pub fn shown_to(&self, asker: Option<Origin>) -> Vec<SignedRecord> {
         self.news.histories.shown_to(asker)
