@@ -132,6 +132,8 @@ pub struct Stage {
     pub servers: usize,
     /// What the lines between the members add to a write, by their length alone.
     pub travel: Duration,
+    /// Whether no member trusts its clock, so that every check travels those lines.
+    pub trusts_no_clock: bool,
 }
 
 /// A batch of changes under one idempotency key.
@@ -307,6 +309,8 @@ pub struct Round {
     pub began: Moment,
     /// Microseconds from then until after the last.
     pub took: u64,
+    /// Its slowest check. Without one, the whole round counts as that.
+    pub slowest: Option<Span>,
     /// The highest position that the asker knew to be acknowledged before the first check.
     pub told: Position,
     /// The ward it asked about.

@@ -16,8 +16,9 @@ use crate::{
 /// The longest that a healthy server may keep a check waiting for an adaptive lease. The workers'
 /// grace period is longer, and would by itself hide a failover that had become slow.
 const LONGEST_LAPSE: Duration = Duration::from_millis(300);
-/// A server that turns to the nodes' relays must connect, shake hands, be admitted, follow and ask.
-const DETOUR_ROUND_TRIPS: u32 = 5;
+/// Without a clock, a relay may fail just as a check's round trip ends. Its silence shows only after
+/// another, and the next relay needs a third.
+const TRIPS_WITHOUT_A_CLOCK: u32 = 3;
 
 pub(crate) fn judge(
     checker: &Checker,
@@ -192,31 +193,34 @@ impl Judge<'_> {
     /// Judges how long a worker waited for its own cache. Over HTTP or with neighbours, a round's
     /// time is more than that wait, and with a fixed lease nothing waits.
     fn lapse(&mut self, round: &Round) {
-        let conditions = &self.checker.conditions;
-        let allowed =
-            Span { from: round.began, to: round.began + LONGEST_LAPSE + self.detour(round) };
-        let only_waits = round.manner != Manner::Http
-            && self.handle.neighbours == 0
-            && conditions.stage.is_some_and(|stage| stage.lease.is_none());
-        if only_waits
-            && round.end() > allowed.to
-            && self.duty(round, allowed) == Duty::Answer
-            && !conditions.thaws_workers(Span { from: round.began, to: round.end() })
-        {
-            let took = Duration::from_micros(round.took);
-            let is_excused = took <= allowed.length() + self.awaiting_expiries(round);
-            self.require(Rule::Available, is_excused, round, || format!("waited for {took:?}"));
+        let Some(stage) = self.checker.conditions.stage else { return };
+        if round.manner == Manner::Http || self.handle.neighbours > 0 || stage.lease.is_some() {
+            return;
+        }
+        let whole = Span { from: round.began, to: round.end() };
+        let is_detoured = !self.detoured.meeting(whole).is_empty();
+        let trips = if stage.trusts_no_clock { TRIPS_WITHOUT_A_CLOCK } else { is_detoured.into() };
+        let check = round.slowest.unwrap_or(whole);
+        if self.waited(round, check, LONGEST_LAPSE + stage.travel * trips) {
+            let others = u32::from(trips > 0) * (round.replies.len() as u32).saturating_sub(1);
+            // A check that travels may first have to wait for the next request.
+            let travel = stage.travel * trips + stage.travel * others * 3 / 2;
+            self.waited(round, whole, LONGEST_LAPSE + travel);
         }
     }
 
-    /// How long `round` may have travelled, since its server had lost the relays of its site. Each
-    /// of its checks may then wait for a round trip.
-    fn detour(&self, round: &Round) -> Duration {
-        let travel = self.checker.conditions.stage.map(|stage| stage.travel).unwrap_or_default();
-        match self.detoured.meeting(Span { from: round.began, to: round.end() }) {
-            [] => Duration::ZERO,
-            _ => travel * (DETOUR_ROUND_TRIPS + round.replies.len() as u32),
+    /// Requires that this `part` of a round took no more than is `allowed`, and says whether it passes.
+    fn waited(&mut self, round: &Round, part: Span, allowed: Duration) -> bool {
+        let took = part.length();
+        if took <= allowed
+            || self.duty(round, Span { from: round.began, to: part.from + allowed }) != Duty::Answer
+            || self.checker.conditions.thaws_workers(Span { from: round.began, to: round.end() })
+        {
+            return true;
         }
+        let is_excused = took <= allowed + self.awaiting_expiries(round);
+        self.require(Rule::Available, is_excused, round, || format!("waited for {took:?}"));
+        is_excused
     }
 
     /// For how much of `round` promise 15 lets a question wait: from when a grant that decides it

@@ -127,7 +127,16 @@ impl History {
         let place = rounds.partition_point(|round| round.began <= began);
         rounds.insert(
             place,
-            Round { began, took: 5, told, ward: WARD, first: CHART, manner, replies },
+            Round {
+                began,
+                took: 5,
+                slowest: None,
+                told,
+                ward: WARD,
+                first: CHART,
+                manner,
+                replies,
+            },
         );
         &mut rounds[place]
     }
@@ -137,7 +146,16 @@ impl History {
         let began = at(ms);
         let manner = Manner::Singly;
         let replies = vec![reply];
-        let round = Round { began, took: 5, told, ward: WARD, first: CHART, manner, replies };
+        let round = Round {
+            began,
+            took: 5,
+            slowest: None,
+            told,
+            ward: WARD,
+            first: CHART,
+            manner,
+            replies,
+        };
         self.falling_back.push(round);
     }
 

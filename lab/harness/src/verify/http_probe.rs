@@ -73,7 +73,7 @@ impl HttpProbe {
         let replies = vec![reply.unwrap_or_else(|error| Reply::Refused(Some(error.to_string())))];
         let took = self.clock.now().0 - began.0;
         let manner = Manner::Http;
-        Round { began, took, told, ward, first, manner, replies }
+        Round { began, took, slowest: None, told, ward, first, manner, replies }
     }
 }
 

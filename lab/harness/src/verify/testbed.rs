@@ -137,7 +137,14 @@ impl Testbed {
             lease_monitors: JoinSet::new(),
         };
         let travel = args.geography.travel();
-        let setting = history::Stage { lease, nodes: args.nodes, servers: args.servers, travel };
+        let trusts_no_clock = args.clock == Some(ClockSetting::None);
+        let setting = history::Stage {
+            lease,
+            nodes: args.nodes,
+            servers: args.servers,
+            travel,
+            trusts_no_clock,
+        };
         testbed.event_log.record(&Event::Staged(setting));
         testbed.monitor_leases();
         testbed.open(&records).await?;
