@@ -12,6 +12,6 @@ In the second case the loader spared the nodes for up to 60 s, as long as a rela
 A relay that has no state and reaches no node tells a loader so. It then counts as absent, and the loader turns to the nodes after 2 s.
 
 **Test.** `a_new_cache_turns_to_the_nodes_at_once_if_its_relays_are_cut_off`, in the protocol's `failures/sites.rs`, and the cluster's `a_server_loads_from_the_nodes_if_its_relays_have_no_state_and_reach_none`.
-As an expected failure, the second did not always fail. We suppose that the relays took no link for 2 s, which sends a loader to the nodes as well.
+As an expected failure, the second did not always fail. A killed agent's fixed lease could still give the answer that it waited for.
 
 **Cost.** If a whole site is cut off while its relays have no state, servers that must load keep trying the nodes. When the line returns, some may load over it before a relay has a link.
