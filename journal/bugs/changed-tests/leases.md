@@ -91,7 +91,7 @@ These changed with [the lifelines](../../lifelines.md). No second reader has che
 | `a_site_that_loses_all_its_relays…` | Stricter. A check waits under 200 ms, where 900 were allowed. |
 | 4 expected failures of sites | They are plain tests, with more cases and tighter bounds. |
 | `a_node_vouches_for_exactly_what_n3_allows` | As strict. Its requests are numbered by their time, as a relay's are. |
-| `Available`, without a site's relays | Stricter. A check has 300 ms and 1 round trip, where it shared 13 with its round, and only a fault within that time excuses it. A round of 8 has 11.5. |
+| `Available`, without a site's relays | Stricter. A check has 300 ms and 6 round trips, where it shared 13 with its round, and only a fault within that time excuses it. The round keeps its own bound. For a few commits a check had 1 round trip, which leaves no time to dial if its node has failed too. |
 | `Available`, with `--clock none` | A check has 3 round trips more. No earlier run had both lines and no clock, so none is judged differently. |
 | the drills `dead_relay` and `slow_cache` | Restored. |
 | the drill `slow_node` | Stricter. It counts a cache without a lease too, except for the restarted one before its first. In 4 of 3,000 seeds the first form failed, and in the 2 that we traced that cache rightly asked the slow node for log that the others had compacted. |

@@ -16,6 +16,9 @@ use crate::{
 /// The longest that a healthy server may keep a check waiting for an adaptive lease. The workers'
 /// grace period is longer, and would by itself hide a failover that had become slow.
 const LONGEST_LAPSE: Duration = Duration::from_millis(300);
+/// If a server's node has failed along with its relays, it must connect to another, shake hands, be
+/// admitted, follow and ask.
+const DETOUR_ROUND_TRIPS: u32 = 5;
 /// Without a clock, a relay may fail just as a check's round trip ends. Its silence shows only after
 /// another, and the next relay needs a third.
 const TRIPS_WITHOUT_A_CLOCK: u32 = 3;
@@ -199,12 +202,14 @@ impl Judge<'_> {
         }
         let whole = Span { from: round.began, to: round.end() };
         let is_detoured = !self.detoured.meeting(whole).is_empty();
-        let trips = if stage.trusts_no_clock { TRIPS_WITHOUT_A_CLOCK } else { is_detoured.into() };
+        let own = if stage.trusts_no_clock { TRIPS_WITHOUT_A_CLOCK } else { is_detoured.into() };
+        let trips = own + DETOUR_ROUND_TRIPS * u32::from(is_detoured);
         let check = round.slowest.unwrap_or(whole);
         if self.waited(round, check, LONGEST_LAPSE + stage.travel * trips) {
             let others = u32::from(trips > 0) * (round.replies.len() as u32).saturating_sub(1);
-            // A check that travels may first have to wait for the next request.
-            let travel = stage.travel * trips + stage.travel * others * 3 / 2;
+            // Without a clock, a check may first have to wait for the next round.
+            let each = if stage.trusts_no_clock { stage.travel * 3 / 2 } else { stage.travel };
+            let travel = stage.travel * trips + each * others;
             self.waited(round, whole, LONGEST_LAPSE + travel);
         }
     }
