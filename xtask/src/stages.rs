@@ -28,6 +28,7 @@ pub(crate) const STAGES: &[Stage] = &[
     verifying("verify-restores", || verify(7, "--restores --duration 190s")),
     verifying("verify-restores-5", || verify(8, "--restores --duration 190s --nodes 5 --clock none")),
     verifying("verify-no-clock", || verify(9, "--clock none --duration 220s")),
+    verifying("verify-sites-no-clock", || verify(15, "--clock none --duration 45s --sites 1 --distances 85ms --only 'all relays'")),
     CONSOLE,
     // Packaging rewrites files that the SDKs' tests use, so it must come before their builds.
     dist::SERVERS,
