@@ -17,6 +17,6 @@ Behind 20 callers' renames of 120,000 grants, the reply to a rename of 10,000 to
 **What was tried.** A caller who has had no turn of late [passes those who have](costly_lockouts_starve_revocations.md). Requests that turn out to be cheap no longer wait here at all.
 Sending the lock-out ahead works for SCIM, but not for `revoke_all`: the search decides whether it also suspends, and removing first would free the person meanwhile. Cutting the search short [suspended people whom nobody had locked out](offboarding_from_many_groups_suspends.md).
 
-**Test.** `known_issue_a_costly_lock_out_waits_for_one_of_each_other_caller`, in the log's `leader/gate.rs`.
+**Test.** The expected failure gave way to `a_costly_lock_out_waits_for_no_other_callers_search`.
 
 **Review.** A second reader read this page against the code, and did not measure again.

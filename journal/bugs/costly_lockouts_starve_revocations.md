@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** While both lines wait, they take turns. Only a lock-out from a caller who has had no turn of late goes first regardless, and it also passes those of the callers who have had one.
 
-**Test.** `a_stream_of_lock_outs_leaves_every_other_turn_to_the_rest` and `a_newcomers_lock_out_passes_all_who_have_had_a_turn`, in the log's `leader/gate.rs`.
+**Test.** The two lines gave way to [the scheduler](../scheduling-writes.md). The node's `a_flood_in_any_lane_puts_little_ahead_of_the_others_and_starves_none` floods the lane of lock-outs too, beside a burst. `callers_and_kinds_have_the_stage_in_turn` holds the turns of staged requests.
 
 **Cost.** A burst of costly lock-outs gives every other turn to any other costly or large requests.
 

@@ -26,7 +26,7 @@ A lock-out still waits for the one request that is in the log, [which can itself
 A node that lagged behind the majority [replied late](lagging_follower_replies_late.md), and cheap requests [waited among the costly ones](cheap_requests_wait_among_costly_ones.md).
 
 **Test.** The cluster tests `costly_requests_enter_the_log_one_at_a_time_whoever_sends_them_to_whichever_node` and `a_request_that_costs_more_than_it_seemed_to_is_proposed_again_and_applies`.
-The log's `a_costly_command_waits_for_the_last_to_be_in_force_only_if_that_was_slow_to_apply` and `no_search_follows_a_slow_one_until_that_is_in_force`, and those in its `leader/gate.rs`. Admission's `costly_requests_that_wait_for_the_leader_keep_no_cheaper_lock_out_waiting`.
+The windows and their tests gave way to [the scheduler](../scheduling-writes.md), with `a_flood_in_any_lane_puts_little_ahead_of_the_others_and_starves_none` and `lanes_go_by_urgency_and_callers_take_turns_by_their_work`.
 
 **Cost.** Until [cheap requests were told from costly ones](cheap_requests_wait_among_costly_ones.md), this held for all requests of these kinds. The whole cluster commits one rename, SCIM change to a group, move by a scope, long role or model at a time, and 64 offboardings, [other moves or roles](moves_and_roles_commit_singly.md), where each caller had as much at each node. All but those 64 take turns with large requests.
 A large offboarding takes 2 entries. The log has a new kind of command, and nodes have a new request to the leader.

@@ -10,7 +10,8 @@ They shortened it by as long as the cache had been behind its peers, but here th
 **Fix.** A lease's floor can now rise (N2). If the cache lacks something that the node has applied, the low floor holds for one lease from when the cache last heard a node, or from when it fell behind if that is later. For the rest of the lease, the floor is what the node had applied when it granted.
 So the write waits for one lease, and a healthy cache that gets the write meanwhile keeps its whole lease. Such a reply is two leases, which the node records and the cache counts like any others. The simulation's random policy raises floors at random times.
 
-**Test.** The protocol's `a_deaf_cache_with_no_peers_delays_a_write_by_one_lease` and `a_cache_that_renews_while_a_write_is_on_its_way_has_its_whole_lease_once_that_has_come`, and the mutant `cache-ignores-a-rising-floor`.
+**Test.** The protocol's `a_cache_that_is_heard_and_hears_nothing_delays_writes_by_one_lease`, with peers and without, and `a_deaf_server_that_is_alone_at_its_relay_costs_one_lease`.
+Rising floors went with [the lease tree](../lease-tree.md), and so did their mutants and the tests that the review names.
 
 **Cost.** `LeaseReply` has the new field `floor_rises_after`. A cache that renews directly, and then neither gets the write nor renews again, lapses sooner by as long as it had heard nothing: about 70 ms of a fixed lease of 500 ms. Promise 5 demands that, since the nodes cannot tell it from a deaf one.
 Renewals that ride on the feed answer a delivery at once, and lose nothing.

@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** It is enough that a majority has answered.
 
-**Test.** The protocol's `a_cache_that_always_has_requests_under_way_finds_a_feeder_before_the_first_write`.
+**Test.** The protocol's `a_fleet_that_is_all_distant_gets_leases_to_match_and_keeps_its_homes` demands a home before the first write, at round trips of up to 1 s.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** A cache also leaves a feed that has brought nothing for 500 ms and 4 round trips of a node which kept replying that there is more. The time grows with the round trip and is judged only by replies that have come, so overload does not send a whole fleet to other feeders.
 
-**Test.** `a_distant_cache_leaves_a_frozen_feeder` and `a_cache_keeps_a_feeder_that_is_only_as_slow_as_the_other_nodes`, in the protocol's `feeders.rs`.
+**Test.** The protocol's `nor_does_it_refuse_when_its_relay_freezes`, at 100 to 800 ms. `caches_whose_relays_are_all_overloaded_stop_moving_and_refuse_nothing` holds the other side.
 
 **Cost.** None. That such a server still refused for some seconds is [another bug](distant_server_refuses_for_seconds.md).
 

@@ -36,8 +36,7 @@ Three cases remain:
 
 A cache that followed a majority of the nodes at once would close the last two. We did not build that, since it sends each change 2 or 3 times over the links that are likeliest to be slow, and a server whose link cannot keep up refuses too.
 
-**Test.** `a_distant_cache_refuses_nothing_when_its_feeder_freezes` and its neighbours in the protocol's `distance.rs`, `a_distant_cache_that_renews_directly_refuses_nothing_when_its_feeder_freezes` in `feeders.rs`, and the cache's `a_distant_cache_opens_a_spare_link` and `a_spare_link_is_dialed_again_if_it_breaks_and_then_followed_without_a_handshake`.
-Three tests are expected to fail: `known_issue_a_distant_cache_among_near_ones_is_suppressed_unless_its_lease_is_trusted`, `known_issue_a_cache_at_1_s_refuses_when_its_feeder_freezes` and `known_issue_a_cache_at_500_ms_refuses_when_a_second_node_freezes_too`.
+**Test.** Besides the two above, the three expected failures are now `a_distant_cache_among_near_ones_refuses_nothing_and_soon_delays_no_write`, `a_cache_at_1_s_refuses_nothing_when_its_relay_freezes` and `a_cache_at_500_ms_refuses_nothing_when_a_second_node_freezes_too`. The test of flights that the review names is gone, and none has replaced it.
 
 **Cost.** A distant cache has a feed link to every node, and sends the new message `StandBy` on each spare one every 2 s. It may leave a sound feeder after a stall of 500 ms, which costs it 1 round trip.
 `Health` has the new field `distance`. With `--trusted-lease`, every write waits for a distant server's round trip, and any server can claim one.

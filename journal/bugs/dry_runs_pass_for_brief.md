@@ -8,6 +8,6 @@ State: mended.
 
 **Fix.** A dry run is let in at the most that its kind of request may cost, as it was before.
 
-**Test.** The node's `a_dry_run_that_may_be_costly_waits_for_its_senders_other_costly_requests`.
+**Test.** A dry run is now judged on a fork of the state, and takes no permit of a write's. The node's `two_run_at_once_and_a_callers_next_waits_behind_the_others` holds the limit that dry runs have of their own. No test times a lock-out beside them.
 
 **Review.** By reading, a dry run keeps its permit until it has been judged, even if its client hangs up, and its test cannot fail because a machine is slow. No fault was found.

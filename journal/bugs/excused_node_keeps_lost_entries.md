@@ -16,7 +16,7 @@ The node so took the leader's entries for ones that it held. If one append reach
 **Fix.** Before Raft sees an append from a leader that is not deposed, the node compares its ids with the last one that it has committed. If they cannot be of one log, it stops and says why. Its next start copies the others' log (D2).
 A snapshot that contradicts that entry already stops the node, in every build.
 
-**Test.** The log's `an_excused_member_that_has_committed_what_the_others_lost_stops_and_copies_their_log`, with one old disk. Without the comparison it failed in 6 runs of 6, in openraft's assertion. On real processes, the node now stops in both scenes, and agrees with the others after its next start.
+**Test.** The log's `a_member_that_has_committed_what_the_others_lost_stops_and_copies_their_log`. Every excuse now founds a history, so the test loses the changes without one. Without the comparison, its earlier form failed in 6 runs of 6, in openraft's assertion. On real processes, the node now stops in both scenes, and agrees with the others after its next start.
 
 **Cost.** Each append takes one comparison for each of its entries that the node has already committed.
 

@@ -8,6 +8,6 @@ State: mended.
 
 **Fix.** A failed sync during a start is reported as the disk's failure, so the node exits and keeps its log.
 
-**Test.** `disk::wal::tests::a_failure_of_the_worker_during_a_start_is_not_taken_for_damage` in `inforce-log`.
+**Test.** `disk::wal::tests::a_failure_of_the_disk_during_a_start_is_not_taken_for_damage` in `inforce-log`.
 
 **Review.** A second reader found nothing, by reading.

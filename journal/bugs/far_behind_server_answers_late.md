@@ -10,7 +10,7 @@ A server with 8 private caches that had missed as much needed no broken link for
 **Fix.** The past is paid for from the allowance for snapshots, which is 8 GiB and then 32 MiB a second. The old allowance is now a reserve for a link that has already carried 64 MiB, so links that keep breaking early cannot use it up.
 However long they have broken, the first sound link gets those 64 MiB in 2 s, and the rest of the window at its own speed. While snapshots have left the server in debt, any link may use half of the reserve, and add 24 MiB a second to the debt. The most that a server can take is still 36 MiB a second.
 
-**Test.** `a_server_that_is_far_behind_catches_up_in_time_after_broken_links`, `a_whole_window_arrives_in_time_although_broken_links_have_taken_all_that_they_can` and `a_servers_8_private_caches_all_catch_up_in_time`, in `feed/src/feed/pieces.rs`. Two more tests hold the limit, and that the past keeps no snapshot waiting.
+**Test.** `a_servers_8_private_caches_catch_up_in_time_once_broken_links_have_spent_the_allowance`, in `feed/src/shares.rs`. The reserve and the debt gave way to [lanes](../relay-runtime.md#one-share-for-each-server), and the tests that the review names went with them.
 
 **Cost.** Catching up uses the allowance for snapshots, but never runs it into debt. It can make a debt that snapshots have left last up to 4 times as long.
 Caches of one server share the rate once they have taken 8 GiB from a node, which is [an open bug](spent_allowance_delays_recovery.md).

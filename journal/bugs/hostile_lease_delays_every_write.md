@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** It spends credit whenever it would be late by the fleet's thresholds. After 2 s of that it has the fleet's thresholds, and is suppressed like any other server that trails.
 
-**Test.** `a_long_fixed_lease_is_no_licence_to_delay_every_write`.
+**Test.** The protocol's `a_server_that_abandons_long_leases_gets_only_the_longest_that_the_fleet_allows` and `a_server_that_sits_on_every_write_soon_costs_each_only_the_usual_lease`.
 
 **Cost.** An honest server that always trails its fleet by over 62.5 ms can no longer stay in by a long `--lease` alone. It needs the nodes' `--trusted-lease` too.
 

@@ -11,7 +11,7 @@ The simulation found another effect. If most of a cache's roster had been retire
 **Fix.** A server cannot tell those two cases apart, so it refuses in both. It leaves its history as soon as a node of another cluster answers, unless that node is a learner, and remembers that cluster like any other history (H1).
 It still loads that cluster's state only once most of its roster, or of the nodes that it knows, offer it. So a reused address gives no wrong answer, and takes no server away for good.
 
-**Test.** The protocol's `one_node_of_another_cluster_stops_a_cache_from_answering_for_its_own`, and `one_node_of_another_cluster_keeps_a_reload_from_its_own_until_that_has_replaced_it` in `cache/src/known.rs`. On real processes the server now allowed in no check.
+**Test.** The protocol's `one_starting_node_of_a_restore_or_of_another_cluster_stops_a_relay_and_its_caches` and `of_two_histories_neither_is_allowed_until_one_has_replaced_the_other`. On real processes the server allowed in no check after the fix. The review's tests of learners and of replaced histories gave way to `a_node_with_a_rehearsal_or_with_a_history_that_was_replaced_stops_nobody`.
 
 **Cost.** If a node of another cluster, under the same authority, comes by the name and the address of a node that is down or retired, the servers that dial it refuse.
 That lasts [until root releases their own cluster](../../docs/nodes.md#when-servers-know-of-two-histories), and they ignore the node from then on. They used to go on answering.

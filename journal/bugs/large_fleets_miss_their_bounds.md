@@ -15,7 +15,7 @@ The refusals of the same runs were [another bug](tcp_timeouts_suppress.md).
 - **Fewer bytes.** A revocation is about 4 bytes on the feed, and naming 20,000 of 60 million grants takes at least 1.6 bytes each. So compression could at best move the same bug to a fleet 2.5 times as large.
   Sending each server one copy is what an agent already does, and passing copies from server to server needs [delegated leases](../delegated-leases.md).
 
-**Test.** The protocol's `known_issue_a_burst_to_9600_caches_on_a_slow_network_holds_a_write_for_over_2_s` is expected to fail. It runs the production code in virtual time, on a model of the network.
+**Test.** The expected failure is now the protocol's `a_burst_to_9600_caches_on_a_slow_network_holds_a_write_for_well_under_2_s`. It runs the production code in virtual time, on a model of the network.
 
 **Review.** A second reader checked this page against the recorded runs, and the test, by reading. The bursts' longest time there is 2,186 ms, and the small writes' 2,340 ms. The test has no real clock and no random choice, so it cannot fail by chance.
 Its network takes 2 s for the burst, and its commit 100 ms. So it shows that a node waits for a cache that late, and not how fast any real fleet is. A fix that sent fewer bytes would have to change the test's figure of 160 MB.

@@ -12,7 +12,7 @@ That bound is in admission, and not in a second window at the leader, because ad
 
 A lock-out now waits for 1 large request, which [can itself take too long](one_request_holds_the_log.md): up to 3.2 s where each follower has 1 core. Behind the medium requests it waited for 0.6 s. No server refused in any of the 5 cases.
 
-**Test.** The log's `a_burst_waits_for_the_last_until_that_is_in_force_even_if_it_takes_over_a_lease`, and admission's `a_flood_of_short_commands_puts_few_changes_ahead_of_a_lock_out`.
+**Test.** Both bounds gave way to [the scheduler](../scheduling-writes.md). Its tests are `a_lock_out_passes_the_largest_request_which_still_gets_most_of_the_log`, `a_queue_of_staged_requests_waits_for_the_lines_of_most_servers` and `a_flood_in_any_lane_puts_little_ahead_of_the_others_and_starves_none`.
 
 **Cost.** An import has only one request of 20,000 changes in the log at a time, so it is slower: 10.7 s instead of 7.0 s for 4 million grants, in a trial of the same window. A request that waits 5 s for admission is refused, and must be sent again.
 

@@ -14,7 +14,8 @@ The guarantees speak of the last lease again, and that is true because the last 
 
 To shorten the wait, a node would have to end the earlier lease sooner. It could do that only on the cache's word that it has given that lease up, which would be a new safety rule. We did not try it, since the wait was always within a lease that the server really held.
 
-**Test.** The protocol's `a_cache_that_is_cut_off_after_a_burst_delays_a_write_by_no_more_than_its_last_lease`.
+**Test.** That rule and its test went with [the lease tree](../lease-tree.md). After a burst the last lease can again be the shorter: 25 ms, in virtual time, while a write waits 480 ms.
+`status` shows beside it what is left of all the leases. The protocol's `after_a_burst_status_shows_how_long_a_write_would_wait_for_a_cache` holds the wait to that, and fails if only the last lease counts.
 
 **Cost.** None is known. The longer renewal ends when an earlier lease would have.
 

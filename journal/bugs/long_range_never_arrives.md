@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** Each [piece](catching_up_never_ends.md) has a timeout of its own.
 
-**Test.** `a_range_may_take_minutes_as_long_as_it_moves`, in `feed/src/feed/pieces.rs`.
+**Test.** `a_range_may_take_minutes_as_long_as_it_moves`, in `feed/src/feed/pieces.rs`, fails with one timeout for the whole range. That is a node's link to a relay. A relay sets no time for sending a range to a cache.
 
 **Cost.** None.
 

@@ -15,7 +15,7 @@ Raising the new history's date was considered. It would have left a cache that k
 
 A server that knows nothing of the new nodes still follows old ones that return. That is among [the limits](../../docs/limits.md#failures), with the reason why no rule can help it.
 
-**Test.** The protocol's `nor_do_they_after_a_misdated_restore` and `a_cache_takes_no_history_for_the_right_one_by_its_date`, and the cluster test `of_two_histories_a_server_follows_neither_until_a_release_says_which`, which also restarts the server.
+**Test.** The cluster test `of_two_histories_a_server_follows_neither_until_an_amendment_says_which`, in which the earlier restore's clock is ahead, and the server restarts. A founding record has no date, and the protocol's `of_two_histories_neither_is_allowed_until_one_has_replaced_the_other` holds the rule. It replaces the test of dates that the review names.
 
 **Cost.** If no server reaches the new nodes by 4 s after such a founding, servers refuse until [a release](../../docs/nodes.md#when-servers-know-of-two-histories), even with right clocks.
 They also refuse until one if nodes return from a history that the present one has never heard of. A release at the wrong cluster, if the operator confirms it, makes servers follow that one. A plain release of a held one [no longer does](stray_release_revives_held_nodes.md).

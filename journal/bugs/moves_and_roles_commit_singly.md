@@ -16,7 +16,7 @@ The last column was measured beside a build and other tests, so the columns comp
 **Fix.** Both now count as brief, of which 64 are let in at once. A role is held to that at its position, and is proposed again if it has over 2,000 actions to lose.
 A move by somebody with the right `change` searches nothing. One by somebody who has only a scope is [held to its cost too](cheap_requests_wait_among_costly_ones.md).
 
-**Test.** Admission's `the_leader_is_told_of_each_request_that_may_cost_more_than_its_size_says`, and `a_role_that_is_taken_for_brief_is_redefined_only_if_it_has_few_actions_to_lose`.
+**Test.** `a_role_that_is_taken_for_brief_is_redefined_only_if_it_has_few_actions_to_lose`. The window by kinds of request, and its test, gave way to fuel. The state's `each_kind_of_request_takes_the_fuel_that_it_did_when_entries_were_written` shows how little a plain move takes. No test times a burst of moves or roles.
 
 **Cost.** Redefining a long role takes 2 entries.
 

@@ -9,7 +9,8 @@ State: mended.
 **Fix.** Only direct replies set the distance. If a node is 100 ms or more away, and its answer comes sooner than that distance through the feeder, the cache asks it directly, unless it has within the last second. The same lapses are now under 0.14 s.
 A cache whose network has recovered is near again within about 1 s, and its longest lease has ended 1.5 s after that. The simulation requires a short lease no sooner than 4 s after its last fault has ended.
 
-**Test.** In `inforce-protocol`, `distance::a_cache_that_is_near_only_its_feeder_refuses_nothing_when_that_freezes` holds the fix, and `distance::a_cache_that_is_near_only_its_feeder_asks_each_far_node_at_most_once_a_second` holds its bound.
+**Test.** Under [the lease tree](../lease-tree.md) a cache measures each relay by that relay's own replies, so the cause is gone, and so is the extra request.
+The protocol's `a_cache_that_is_near_only_its_home_refuses_nothing_when_that_freezes` keeps the scene. It has not been seen to fail.
 
 **Cost.** A cache that really is in that position sends each far node a direct request every second, instead of every 10 s. A cache whose quickest direct round trips are under 100 ms sends no more than before, even in an overload.
 

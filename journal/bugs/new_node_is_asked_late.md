@@ -18,8 +18,8 @@ A plain `init` waits too, since its 4 s of listening are less than those 8 s. `i
 
 **What remains** is among [the limits](../../docs/limits.md#failures). A server that is down or cut off from every new node during the wait cannot be told, and may follow old nodes until it hears a new one.
 
-**Test.** The cluster test `a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_has_heard_it` covers a restore, a forced `init` and a restart within the wait. The node's `the_founding_wait_does_not_run_while_a_new_node_is_still_starting` covers a slow node.
-In the protocol's `recoveries.rs`, `a_cache_that_old_nodes_feed_soon_asks_a_new_node` and `a_cache_that_old_nodes_feed_redials_a_silent_node_before_a_new_cluster_takes_a_request` hold the cache's half.
+**Test.** The cluster test `a_new_cluster_acknowledges_nothing_until_a_server_that_old_nodes_feed_has_heard_its_restore`, and its like for a forced `init`. The node's `the_founding_wait_does_not_run_while_a_new_node_is_still_starting` covers a slow node.
+In the protocol's `histories.rs`, `a_relay_that_old_nodes_feed_redials_a_silent_node_in_time_for_a_new_cluster` and `a_cache_that_its_home_serves_well_redials_a_silent_relay_in_that_time_too` hold the servers' half.
 On real processes, with 3 old nodes, 14 of 16 scenes gave stale answers before the fix, and none after it. In each, the last answer from the old history came over 9 s before the first acknowledgement.
 
 **Cost.** A restore and an `init` take 10 s longer. A voter that runs but cannot finish starting holds the wait up until it is stopped. A node that restarts refuses requests for 10 s if its cluster is held, or has never taken one.

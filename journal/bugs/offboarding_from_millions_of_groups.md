@@ -31,7 +31,7 @@ That is about a quarter of the time. The results are the same: in 304,500 random
 | Search down from the suspended groups. | No index lists them, and their members are in the reverse index, which lags, so the log would wait for it. A suspended group can have millions of members too. |
 | Keep for each subject which of its groups are locked out. | One `suspend` would then have to visit all who are below a group, so the urgent request would become the slow one. |
 
-**Test.** `known_issue_an_offboarding_reads_every_group_of_its_subject`, in the ledger's `safeguards/offboarding.rs`, counts the groups that the search reads.
+**Test.** The expected failure gave way to the state's `an_offboarding_reads_no_more_on_the_log_however_many_groups_its_subject_is_in`.
 The fuzzer's `an_offboarding_starts_no_walk_from_a_group_with_nothing_above_it` holds the part that is mended. Without it, 50,000 groups took 100,074 allocations.
 `a_group_that_had_nothing_above_it_is_judged_by_the_changes_before_the_offboarding` shows that the shorter way misses no lock-out that the request itself makes. It passes without the fix too.
 

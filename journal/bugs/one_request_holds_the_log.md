@@ -63,10 +63,10 @@ On 36e2528f, with cores that the full CI shared, a write waited **1.4 s** behind
 The profile of applying is flat, and no function in it takes over 6%. Holding a request back until the expiries are done cannot help, since under such a load some fall due in every second.
 Lower limits would refuse requests that are promised.
 
-**Test.** The node's `expiries_are_proposed_blindly_for_as_long_as_one_batch_hides_what_is_due`, the log's `a_very_long_command_is_followed_by_a_rest_as_long_as_it_took`,
-and the ledger's `a_large_request_copies_little`, `taking_a_snapshot_leaves_the_reverse_index_to_another_thread` and `of_many_changes_to_the_same_grants_the_last_decides_when_each_expires`. The index tests how a priority is given up, and the cluster test `receipts_the_trail_and_a_snapshot_do_without_the_nodes_priority` that each of those threads does so. The latter can fail only where a node may raise its priority.
-The fuzzer's `known_issue_the_largest_request_holds_the_log_for_all_of_its_work` is expected to fail. It holds 250,000 joins to 1 s of CPU time, and the tests' build, which is slower than a release, took 1.7 s.
-On a machine that keeps the 1 s, it fails on the cause instead: the request takes over 4 times as long as one with a 25th of its changes. No test shows the late expiries and writes themselves.
+**Test.** Blind expiries and the log's rest went with staging, and so did their tests. The scheduler has `a_lock_out_passes_the_largest_request_which_still_gets_most_of_the_log`.
+There remain the ledger's `a_large_request_copies_little`, `taking_a_snapshot_leaves_the_reverse_index_to_another_thread` and `of_many_changes_to_the_same_grants_the_last_decides_when_each_expires`. The index tests how a priority is given up, and the cluster test `receipts_the_trail_and_a_snapshot_do_without_the_nodes_priority` that each of those threads does so. The latter can fail only where a node may raise its priority.
+The fuzzer had a test that was expected to fail. It held 250,000 joins to 1 s of CPU time, and the tests' build, which is slower than a release, took 1.7 s.
+On a machine that keeps the 1 s, it failed on the cause instead: the request took over 4 times as long as one with a 25th of its changes. No test shows the late expiries and writes themselves.
 
 **Cost.** Requests of 2 MiB or more get at most about half of the log's time. That includes an import's batches and bursts of 20,000 revocations, if their changes take 105 bytes each. A busy leader logs up to 20 entries a second that may expire nothing. On a node without a spare core, receipts, the audit trail and snapshots lag further behind. So they sooner fill their backlogs, at which a write gets no receipt, or waits for the trail. No format has changed.
 
@@ -111,7 +111,7 @@ For 250,000 tuples with expiries and 5 nodes, about 0.25 s go on replicating the
 - **Expiries that are logged ahead of the request, and dated into its future.** Each node would have to hide them until their time, and every later entry would need a later date. A mistake would end a grant early, where today's wait only refuses.
 - **Staging the application**, with edges that stay invisible until a last entry judges rights, safeguards and preconditions again. Entries in between take and free ids, so both the nodes' state and the feed would need a second, provisional form.
 
-**Test.** The node's `its_receipt_audit_record_and_snapshot_give_way_to_a_very_long_write_but_not_for_ever`,
+**Test.** These three are gone since staging: the node's `its_receipt_audit_record_and_snapshot_give_way_to_a_very_long_write_but_not_for_ever`,
 and the log's `a_rest_lasts_until_the_leftovers_are_done_but_not_for_ever`. The ledger's `a_second_thread_changes_nothing` compares one thread with two,
 and the oracle applies every fourth entry on two. The fuzzer keeps to one, so that its budgets count all of the work. No test checks the priority of parsing, or that a node does take the second thread.
 

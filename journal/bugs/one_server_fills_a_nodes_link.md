@@ -38,8 +38,7 @@ It needs a new setting, since a virtual machine or a container does not know tha
 **How to avoid it.** Revoke the server's certificate. Where each server runs one agent, give the nodes a low `--caches-per-server`, which leaves the allowance as it is. In the same attack the paused agent answered after 4.0 s with 8, and after 2.0 s with 2.
 The attack used only feed links, so one that also used links for sharing could get twice as many shares. Leave some room, since a link that has died silently counts until the node notices.
 
-**Test.** `known_issue_a_server_takes_a_share_of_the_network_for_each_of_its_links`, in `feed/src/feed/pieces.rs`, is expected to fail. In virtual time, on a link that gives each connection an equal share, a server catches up on 100 MiB in under 2 s beside 1 link of another, and in 52 s beside 64.
-It shows the log's past, and not snapshots.
+**Test.** The expected failure is now `a_server_takes_one_share_of_the_network_however_many_links_it_has`, in `feed/src/shares.rs`. In virtual time, a server must catch up on 100 MiB within 2.5 s beside another's 64 links, where it took 52 s.
 
 **Review.** A second reader checked this page and the test by reading, and saw no small fix. The test runs the node's own pacing in virtual time, so it cannot fail by chance, and its control fails with another message.
 The equal shares come from the test's model of the network. A lower default for `--caches-per-server` would turn away honest servers that have more private caches.

@@ -16,7 +16,7 @@ a new model, and the other [requests that are costly themselves](costly_lockout_
 A limit on that wait would have to be far below 2 s to keep the sum within 2 s, and would bring those refusals back. To exempt short commands would do the same, since a short rename can move 120,000 grants.
 The window could stop waiting for a cache that is dead and not just slow, which would have passed this run. But a node learns that only when the lease ends, and a guess would not help with a slow cache.
 
-**Test.** The log's `known_issue_a_paced_write_waits_for_the_caches_twice` is expected to fail. The rule `Wait` is unchanged.
+**Test.** The expected failure gave way to `no_write_waits_twice_for_a_server_that_has_turned_slow`.
 
 **Review.** A second reader checked this page and the test by reading, and saw no small fix. The test's two waits of 1.33 s follow one another, so a busy machine can only lengthen their sum, and it cannot pass by chance.
 It uses a short costly command and a slow cache, where the run had a long command and dead caches. Both kinds of command wait in the same window.

@@ -9,8 +9,7 @@ The nodes saw that it was behind as it left, but [hold that only against a new p
 
 **Fix.** An incarnation hands its last pause to its successor, unless it has been telling of it for 500 ms. The successor tells the nodes for its own first 500 ms, however long it took to load. They then uphold the suppression that the outage had earned.
 
-**Test.** The protocol's `a_cache_that_has_to_reload_after_each_pause_stops_delaying_writes` and `its_successor_owns_up_to_a_pause_after_which_it_had_to_reload`, and the tests that follow each. With only this fix on `8ff21fac`, all three seeds run as before up to that reload, and pass.
-The cache's `an_incarnation_takes_over_an_untold_pause_and_passes_it_on` holds the driver's part.
+**Test.** Its tests went with suppression, which [the lease tree](../lease-tree.md) does without, so the bug cannot recur. The protocol's `however_a_server_flaps_no_write_waits_for_more_than_one_short_lease` demands that a server answers again after each pause, and that each costs a write one lease at most.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** The outage still counts, but its suppression begins only if the successor is a new process.
 
-**Test.** The protocol's `a_reload_behind_a_lagging_feeder_does_not_keep_a_cache_out_past_five_seconds`.
+**Test.** Its tests went with suppression, which [the lease tree](../lease-tree.md) does without, so the bug cannot recur. The protocol's `however_a_server_flaps_no_write_waits_for_more_than_one_short_lease` demands that a server answers again after each pause, and that each costs a write one lease at most.
 
 **Cost.** A server that lies about the age of its process escapes that one suppression. The limit on a server's total delay still holds it.
 

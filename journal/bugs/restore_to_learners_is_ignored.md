@@ -1,6 +1,6 @@
 # A server does not follow a restore to nodes that it knows only as learners
 
-State: mended by [founding records](../founding-records.md), which every node shows whatever its role. The two tests that were expected to fail are now `a_cache_follows_a_restore_to_a_learner_that_it_has_never_heard` and `the_next_incarnation_knows_the_history_that_an_unheard_learner_has_shown`. The rest of this page is from before that.
+State: mended by [founding records](../founding-records.md), which every node shows whatever its role. The rest of this page is from before that.
 
 **How it showed.** In about 1 of 70,000 seeds of the simulation, a cache never answered again. At `1607db24`, seeds 62701, 104061 and 224590 show it. The roster had moved to other nodes, and the cluster was then restored on the former ones, which the cache's state still named as learners.
 With real processes, a cluster of 3 was restored on its one learner, a grant was revoked there, and the old nodes were started again. An agent that had never heard the learner allowed the revoked grant. One that had heard it refused, and never loaded, even with the learner in its `--node` list.
@@ -20,7 +20,7 @@ In the same scenes, the first agent now refuses, and the second loads and answer
 Only the incarnation remembers such a learner. After a restart or a load, the server **answers from old nodes that run** until it hears the learner again, which takes one dial if it can reach it. It also does so once the old nodes are told to remove that learner, unless the learner is in its `--node` list. Recording the history on disk, as for a voter, was rejected, since one leftover disk would then stop every server until root had declared that history replaced.
 A whole fix would record in the log which learners have joined. That changes the log's, the checkpoint's and the feed's formats, and has not been tried.
 
-**Test.** The tests in `learners` of `inforce-protocol`, and `the_next_load_tries_a_learner_only_if_it_is_listed_and_has_served_the_history` in `inforce-cache`. `learners::known_issue_a_cache_ignores_a_restore_to_a_learner_that_it_has_never_heard` and `learners::known_issue_a_restart_forgets_the_history_that_an_unheard_learner_has_shown` show what remains.
+**Test.** Neither a relay nor a cache now asks whether a node is a learner, so the tests of learners are gone. The protocol's `one_starting_node_of_a_restore_or_of_another_cluster_stops_a_relay_and_its_caches` and the cache's `a_restart_forgets_no_rival_unless_every_seed_has_changed_and_no_replacement_ever` hold the rule for any node. Neither has a learner.
 
 **Cost.** A learner that has served a server's history, and then serves another, makes that server leave its own, as a voter does.
 A learner that starts on a rehearsal's or a trial's disk makes every server that reaches it refuse, with the reason `no_majority`. `roster add` turns such a node away if it runs, so it must have been added while it was down. With real processes, the server answered again within 0.2 s of `roster remove`, or of starting the node with an empty disk.

@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** A checkpoint is loaded only if the histories that the disk names would admit a snapshot with its head.
 
-**Test.** The cluster test `of_two_histories_a_server_follows_neither_until_a_release_says_which` puts a checkpoint back before the restart.
+**Test.** The cluster test `of_two_histories_a_server_follows_neither_until_an_amendment_says_which` puts a checkpoint back before the restart.
 
 **Cost.** None.
 

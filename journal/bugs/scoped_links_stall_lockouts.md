@@ -9,7 +9,8 @@ State: mended.
 **Fix.** A scope's request that may add a userset or a link takes her whole quota, as her `set_parent` does. Admission cannot see the model, so it takes every new tuple for one, unless its user is a `user:…` without a relation.
 A model may follow links to that type too, so the ledger gives a request that names only such users 10,000 reads, plus 64 for each change. The suspension now takes 0.5 s in the same scene.
 
-**Test.** Admission's `a_scopes_usersets_and_links_wait_for_the_log_one_at_a_time`, and the ledger's `a_request_that_admission_takes_for_a_cheap_one_moves_few_objects`.
+**Test.** The quota and its test gave way to fuel and [the scheduler](../scheduling-writes.md). The cluster test `a_scoped_administrator_cannot_queue_costly_moves_even_by_hanging_up` has the same scene with `set_parent`, and no test has it with a store's links.
+The ledger's `a_request_that_admission_takes_for_a_cheap_one_moves_few_objects` holds the lower limit.
 
 **Cost.** In each lane, a node commits one such request of a scoped administrator at a time, so her bursts are slower unless she batches them. That includes plain tuples if her model calls people anything but `user`.
 

@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** An outage that begins 4.75 s or more after the last starts a new account. A new process moves the last outage only once that has earned a suppression.
 
-**Test.** The protocol's `faults_that_are_far_apart_never_add_up` and `crashes_and_cuts_that_are_far_apart_never_add_up_either`.
+**Test.** Its tests went with suppression, which [the lease tree](../lease-tree.md) does without, so the bug cannot recur. The protocol's `however_a_server_flaps_no_write_waits_for_more_than_one_short_lease` demands that a server answers again after each pause, and that each costs a write one lease at most.
 
 **Cost.** A server that fails every 5 s or more delays writes by one lease each time.
 

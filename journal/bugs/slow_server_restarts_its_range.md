@@ -8,8 +8,9 @@ State: mended.
 
 **Fix.** Any KiB of a range counts as news. A cache may still try each other feeder once, since a feeder's link may be what crawls. After that it leaves a range only if it stalls, and each new start doubles the pause that it bears, up to 4 s.
 
-**Test.** `a_cache_on_a_slow_line_tries_each_other_feeder_once_and_then_lets_its_range_arrive` and `a_range_with_long_pauses_arrives_in_the_end_and_one_that_has_stopped_is_still_given_up` in the protocol's `feeders.rs`, and `a_long_message_shows_progress_before_it_is_whole` in `link`.
-`the_replica_hears_of_a_range_before_its_first_part_is_whole`, in `cache/src/driver.rs`, follows that news from the link to the replica.
+**Test.** The protocol's `a_cache_keeps_its_home_for_as_long_as_a_long_range_trickles_in` fails if bytes are no news. `a_range_with_long_pauses_is_borne_in_the_end_and_one_that_has_stopped_is_still_given_up` fails if the patience does not grow. `link` has `a_long_message_shows_progress_before_it_is_whole`.
+No test follows that news from the link to the replica, or holds the same for a relay's source.
+Under [the lease tree](../lease-tree.md), a cache that has no lease bears pauses of only about 0.8 s, and not 4 s. In that second test's scene, with pauses of 1 s, it changed homes 26 times in 20 s, as often as with no bytes at all.
 
 **Cost.** If two feeders in a row fail in the middle of one range, the second is left after about 1 s and not 500 ms. If the second only crawls, it is kept until that range has arrived.
 

@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** If a node counts as distant, and its answer comes through the feeder in less than that distance, the cache asks it directly, at most once a second. That reply measures the distance again.
 
-**Test.** `distance::a_cache_whose_first_replies_were_slow_is_near_as_soon_as_its_feed_is_quick` in `inforce-protocol`.
+**Test.** The protocol's `a_cache_whose_first_replies_were_slow_soon_has_a_near_ones_lease`. Under [the lease tree](../lease-tree.md), renewals measure the distance too. The test fails if a cache goes by its slowest round trip of the last 10 s.
 
 **Cost.** The first fix let the relayed answer lower the distance itself, which brought [another bug](near_feeder_hides_distance.md). That is mended, and its page has the cost of the present rule.
 

@@ -31,6 +31,6 @@ Without the surplus, the attacker does the same harm [while its allowance lasts]
 And in a large fleet some server is nearly always late, so the bug would remain there. A fix needs to know that the node's own link is full, or to give each server one share of it however many links it opens.
 [Two rules for such a share](one_server_fills_a_nodes_link.md) have since been built and measured. Each made honest, distant servers late, so neither was kept, and the surplus stays undone.
 
-**Test.** `known_issue_8_private_caches_catch_up_late_once_broken_links_have_spent_the_allowance`, in `feed/src/feed/pieces.rs`, is expected to fail.
+**Test.** The expected failure is now `a_servers_8_private_caches_catch_up_in_time_once_broken_links_have_spent_the_allowance`, in `feed/src/shares.rs`.
 
 **Review.** A second reader made the attack above, and undid the fix. With the surplus, the guarantees called a recovery of over 5 s a limit of capacity if it needed over 2.5 GiB. That came from the surplus's fixed rate, which a faster link would not raise, so it was part of this bug.

@@ -11,8 +11,7 @@ The first restore's nodes run again, and the `inforce release` that is meant for
 **Fix.** A release replaces a history only with `--other-nodes-are-stopped`, whether or not the cluster is held. Without the flag it is refused while servers report a history that the cluster has not replaced, and the refusal says what to check. So does `inforce status`.
 Histories that were reported in time for the founding do not count, even if the entry that replaces them is still on its way.
 
-**Test.** The cluster test `a_release_that_strays_to_held_old_nodes_is_refused`. Without the fix, the old node takes the release, and the server loads its state.
-The node's `a_founding_replaces_what_is_first_reported_by_4_s_after_it` and `a_release_needs_no_flag_while_the_entry_that_replaces_those_is_on_its_way` fail without the exception for the founding.
+**Test.** The cluster test `a_release_or_an_amendment_that_strays_to_held_old_nodes_takes_no_server`. With [founding records](../founding-records.md) a release replaces no history at all, so the flag, the exception for the founding and its tests are gone.
 
 **Cost.** A right release now needs the flag if servers know of a history that the backup did not descend from, and none of them reached the new nodes by 4 s after the restore. The release of an ordinary restore needs none. No format changed.
 

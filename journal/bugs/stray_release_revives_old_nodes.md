@@ -10,7 +10,7 @@ The new cluster was then released too, and acknowledged a revocation. The server
 **Fix.** A cluster that is not held replaces nothing unless the operator adds `--other-nodes-are-stopped`. If servers report another history, it refuses a release without that flag, and says that its nodes may be old ones.
 Old nodes that were themselves still held were left out at first, and [now do the same](stray_release_revives_held_nodes.md).
 
-**Test.** The cluster test `of_two_histories_a_server_follows_neither_until_a_release_says_which` sends such a release.
+**Test.** With [founding records](../founding-records.md) only an amendment replaces a history, and it names the one to keep. The cluster test `of_two_histories_a_server_follows_neither_until_an_amendment_says_which` sends one to the old node. `a_release_or_an_amendment_that_strays_to_held_old_nodes_takes_no_server` sends a release too.
 
 **Cost.** `release` has a new flag, and `POST /v1/release` a new parameter.
 

@@ -19,8 +19,7 @@ In both cases the checks would have waited the fault out, and the suppression wa
 In virtual time, 3 stalls of 630 ms that are 1 s apart gave a lapse of 3.92 s, and now give 0.57 s, as do 8. The ninth is suppressed for lateness, on a link that is down for 63% of the time.
 On real processes, 4 such stalls 1.6 s apart had 522 checks refused, and now have none. The 1,200 machines have not been measured again.
 
-**Test.** The protocol's `a_server_that_meets_a_few_tcp_timeouts_refuses_nothing` and `one_stall_holds_a_write_for_under_a_second_and_only_a_third_stall_outlasts_its_end`.
-`short_cuts_that_keep_coming_are_suppressed_in_the_end`, `cuts_that_outlast_the_grace_period_are_outages_like_any_other` and `it_tells_of_a_cut_only_if_it_was_running_throughout` hold the bounds.
+**Test.** Its tests went with suppression, which [the lease tree](../lease-tree.md) does without, so the bug cannot recur. The protocol's `however_a_server_flaps_no_write_waits_for_more_than_one_short_lease` demands that a server answers again after each pause, and that each costs a write one lease at most.
 
 **Cost.** `Pause` has the new field `was_cut`. A server whose link keeps failing for under 1 s delays writes 12 to 23 times before it is suppressed, where it did 3 times.
 

@@ -9,7 +9,7 @@ The node withheld their leases, although they were ahead of it.
 
 **Fix.** While most of the servers that a node hears report an era that it does not know, its policy judges those by the positions that they report. One server's claim changes nothing, unless the node hears no other. Floors and vouches still count only what matches.
 
-**Test.** The protocol's `a_node_that_has_missed_an_election_holds_it_against_no_cache` and `one_server_that_claims_a_later_era_is_judged_by_what_it_is_known_to_have`.
+**Test.** Its tests went with suppression, which [the lease tree](../lease-tree.md) does without, so the bug cannot recur.
 
 **Cost.** None is known.
 

@@ -11,7 +11,7 @@ Four tests demanded just that.
 
 A fault that does not end is still judged by the time for which it holds writes up, and not counted. So a server that is slow for one write after another is suppressed, as is one that has stalled for 750 ms and then leaves without having caught up.
 
-**Test.** The protocol's `it_takes_three_faults_however_close_together_they_are`. [Four tests changed](changed-tests/leases.md) from 2 faults to 3.
+**Test.** Its tests went with suppression, which [the lease tree](../lease-tree.md) does without, so the bug cannot recur. The protocol's `however_a_server_flaps_no_write_waits_for_more_than_one_short_lease` demands that a server answers again after each pause, and that each costs a write one lease at most.
 
 **Cost.** A server that fails in quick succession delays writes 3 times, where it did twice.
 

@@ -11,7 +11,7 @@ On real processes, with two forced `init`s 1.5 s apart, 4 of 4 servers allowed w
 `restore` and `init --force` give the servers their 4 s before the founding, where they had them after it.
 A node that skips the founding wait knows that no other history's nodes run. It still takes reports for 4 s after its founding, and the commands do not listen for it.
 
-**Test.** The cluster test `a_new_cluster_does_not_replace_one_that_is_founded_just_after_it`, and the node's `a_founding_replaces_only_what_was_reported_before_it`.
+**Test.** The cluster test `a_new_cluster_does_not_replace_one_that_is_founded_just_after_it`. The node's own test went when [founding records](../founding-records.md) fixed that list before the origin is drawn.
 
 **Cost.** A restore and a forced `init` take 4 s longer. A skip and a forced `excuse` do not listen first. If a server reports a third history only after one of them, it refuses until a release.
 

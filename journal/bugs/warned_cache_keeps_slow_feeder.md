@@ -10,7 +10,7 @@ With none left it stayed with the slow feeder until it was suppressed. This was 
 
 **Fix.** A warned cache passes over only the nodes that it has been late with, that say they are slow, or that it left in the middle of the range that it needs.
 
-**Test.** `feeders::a_warned_cache_leaves_its_feeder_even_for_a_node_that_failed_a_moment_ago`, in the protocol's tests.
+**Test.** Warnings and suppression went with [the lease tree](../lease-tree.md). The protocol's `a_slow_nodes_relay_is_left_at_once_and_used_only_once_no_other_answers` demands that caches leave a slow node. In it, the other nodes have not failed before.
 
 **Cost.** A cache that is late by its own fault may change feeders once more for each node that has just failed.
 

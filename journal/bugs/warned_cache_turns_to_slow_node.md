@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** A cache that heeds a warning forgives the node for whose sake it leaves.
 
-**Test.** The protocol's `nor_does_a_warning_that_comes_just_after_another_node_has_failed`. With only this fix on `8ff21fac`, both seeds run as before up to that choice, and pass.
+**Test.** Warnings went with [the lease tree](../lease-tree.md), and so did that test. The protocol's `a_slow_nodes_relay_is_left_at_once_and_used_only_once_no_other_answers` keeps new caches from a slow node, while the others have not failed.
 
 **Cost.** None.
 

@@ -2,6 +2,7 @@
 
 mod batcher;
 mod follower;
+mod pieces;
 mod saved;
 
 use std::io;

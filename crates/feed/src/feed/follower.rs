@@ -4,15 +4,15 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::time::{Duration, Instant};
 
-use inforce_link::{Frame, Identity, Link, LinkError};
+use inforce_link::{Identity, Link, LinkError};
 use inforce_protocol::{
     Allotment, FromFeeder, Head, Origin, Position, SMALL_RANGE_BYTES, ToFeeder, Version,
 };
 use tokio::time::{sleep, timeout};
 
 use super::Recent;
-use crate::server::IDLE_TIMEOUT;
-use crate::{Download, Gone, PART_BYTES, Piece, RelayServer, Shares, Stretch};
+use super::pieces::{send_in_pieces, within_timeout};
+use crate::{Download, Gone, PART_BYTES, RelayServer, Shares, Stretch};
 
 /// How often a link that is too early looks whether the node feeds.
 const START_POLL: Duration = Duration::from_millis(20);
@@ -158,24 +158,7 @@ impl<'a> Follower<'a> {
         } else if self.download.is_none() {
             self.download = Some(self.server.lender.begin_download(&self.member));
         }
-        let mut unsent = Some(stretch);
-        while let Some(piece) = Stretch::take_piece(&mut unsent) {
-            let frame = Frame::encode(&match piece {
-                Piece::Part(part) => FromFeeder::Part(part),
-                Piece::Last(range) => FromFeeder::Range(range),
-            });
-            let Self { link, download, .. } = self;
-            within_timeout(async {
-                let wait =
-                    |link: &Link| download.as_ref()?.wait(frame.size(), || link.under_way().bytes);
-                while let Some(wait) = wait(link) {
-                    sleep(wait).await;
-                }
-                link.send_frame(&frame).await
-            })
-            .await?;
-        }
-        Ok(())
+        send_in_pieces(&mut self.link, self.download.as_ref(), stretch).await
     }
 
     /// Call it after taking something from the feed, and before sending that. It fails if the node
@@ -194,11 +177,4 @@ impl<'a> Follower<'a> {
     async fn send(&mut self, message: &FromFeeder) -> Result<(), LinkError> {
         within_timeout(self.link.send(message)).await
     }
-}
-
-/// Each piece has its own timeout. One for the whole would cut off a slow line that works.
-async fn within_timeout(
-    sending: impl Future<Output = Result<(), LinkError>>,
-) -> Result<(), LinkError> {
-    timeout(IDLE_TIMEOUT, sending).await.map_err(|_| LinkError::Silent(IDLE_TIMEOUT))?
 }

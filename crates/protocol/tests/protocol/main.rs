@@ -15,6 +15,7 @@ mod reference_models;
 mod roll_calls;
 mod rounds;
 mod scale;
+mod slow_lines;
 mod slow_nodes;
 mod splits;
 mod waits;
