@@ -144,15 +144,21 @@ impl Relays {
 
     /// `own` is the relay inside this node.
     pub(super) fn link_count(&self, now: Moment, own: RelayId) -> LinkCount {
-        let [mut caches, mut in_sites, mut in_nodes, mut at_own] = [0u32; 4];
+        let [mut in_sites, mut in_nodes] = [LinkCount::default(); 2];
+        let [mut at_own, mut at_any] = [0u32; 2];
         for (row, summary) in self.summaries(now) {
-            caches = caches.saturating_add(summary.caches);
-            let linked =
-                if matches!(row.key.0, RelayId::Node(_)) { &mut in_nodes } else { &mut in_sites };
+            let is_node = matches!(row.key.0, RelayId::Node(_));
+            let LinkCount { caches, linked } = if is_node { &mut in_nodes } else { &mut in_sites };
+            *caches = caches.saturating_add(summary.caches);
             *linked = linked.saturating_add(if row.about.is_linked { summary.caches } else { 0 });
             at_own = if row.key.0 == own { summary.linked } else { at_own };
+            at_any = if is_node { at_any.max(summary.linked) } else { at_any };
         }
-        LinkCount { caches, linked: in_sites.saturating_add(in_nodes.min(at_own)) }
+        LinkCount {
+            // A cache that is between two homes is in neither's summary, but it keeps its links.
+            caches: in_sites.caches.saturating_add(in_nodes.caches.max(at_any)),
+            linked: in_sites.linked.saturating_add(in_nodes.linked.min(at_own)),
+        }
     }
 
     /// The caches of a relay that has gone count as fenced only if its site has no other to take them.

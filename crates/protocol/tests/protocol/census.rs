@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use inforce_protocol::ToNode;
 use inforce_protocol::cache::Settings;
 
 use crate::waits::fleet;
-use crate::world::{At, World, ms};
+use crate::world::{At, Message, World, ms};
 
 #[derive(Clone, Copy)]
 struct Cache {
@@ -91,4 +92,29 @@ fn a_node_counts_the_caches_that_could_not_turn_to_its_relay() {
     });
     world.run(ms(5_000));
     assert_eq!(counts(&world), [(7, 7), (6, 7)]);
+}
+
+/// R3. The cache's old home says that it has gone before its new one says that it has come.
+#[test]
+fn a_cache_that_is_between_two_homes_still_counts() {
+    let mut world = fleet(4);
+    let old = world.home(0);
+    let [new, unreached] = [(old + 1) % 3, (old + 2) % 3];
+    let is_of =
+        |ends: [At; 2], relay| ends.contains(&At::Cache(0)) && ends.contains(&At::Relay(relay));
+    world.hold(move |from, to, _| is_of([from, to], unreached));
+    world.run(ms(5_000));
+    let is_held = move |from, to, message: &Message| {
+        let is_summary = matches!(message, Message::ToNode(ToNode::Summary(_)));
+        is_of([from, to], unreached) || (is_summary && from == At::Relay(new))
+    };
+    world.hold(move |from, to, message| is_held(from, to, message) || is_of([from, to], old));
+    world.run(ms(500));
+    assert_eq!(world.home(0), new);
+    world.hold(is_held);
+    for _ in 0..500 {
+        world.run(ms(10));
+        let count = world.nodes[unreached].grantor.link_count(world.now);
+        assert!(count.linked < count.caches, "{count:?}");
+    }
 }
