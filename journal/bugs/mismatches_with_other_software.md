@@ -6,7 +6,7 @@ State: mended.
 
 | mismatch | fix | test, which failed before |
 | --- | --- | --- |
-| The nodes' init container ran as root under `runAsNonRoot`, which the kubelet refuses. | The pod runs as user 7400. | `test_the_kubelet_would_start_each_container`, which models that rule. No kubelet was run. |
+| The nodes' init container ran as root under `runAsNonRoot`, which the kubelet refuses. | The pod runs as user 7400. | The test that modelled that rule is gone. `deploy/tests/kubelet.py` runs containers as the user that they name, and does not check it. No kubelet was run. |
 | Pod security levels forbid the `hostPath` that applications were told to use. | A service offers checks over HTTP. | |
 | The example proxies gave up after 0.5 s of a grace period of 1 s. | They wait 2 s. | `test_the_example_proxies_outwait_the_grace_period` |
 | Discovery's `issuer` was ignored. | One that differs is refused. A missing one passes, since each token's `iss` is checked. | `keys_are_not_taken_from_a_provider_that_names_another_issuer` |

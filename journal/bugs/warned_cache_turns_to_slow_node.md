@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** A cache that heeds a warning forgives the node for whose sake it leaves.
 
-**Test.** Warnings went with [the lease tree](../lease-tree.md), and so did that test. The protocol's `a_slow_nodes_relay_is_left_at_once_and_used_only_once_no_other_answers` keeps new caches from a slow node, while the others have not failed.
+**Test.** Warnings went with [the lease tree](../lease-tree.md), and so did that test. The bug came back with late grants, and the protocol's `late_grants_from_the_other_nodes_send_no_cache_to_a_slow_one` holds its second fix.
 
 **Cost.** None.
 

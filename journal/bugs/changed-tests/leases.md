@@ -83,7 +83,7 @@ This changed with [the fix for near feeders](../near_feeder_hides_distance.md):
 | --- | --- | --- |
 | `known_issue_a_cache_that_is_near_only_its_feeder_refuses_when_that_freezes` | It is a plain test, at 3 distances and 12 phases. `Line` counts requests. | It was needed, and is stricter: the old case and its limit are among the 36. It runs in virtual time, so load cannot fail it. |
 
-These changed with [the lifelines](../../lifelines.md). No second reader has checked them yet.
+These changed with [the lifelines](../../lifelines.md). [A second reader](second-reading-of-0.3.md) has checked them.
 
 | test | change |
 | --- | --- |

@@ -110,3 +110,46 @@ A second reader, a model that wrote none of it, compared the existing tests, the
 
 Two things changed after that reading. The oracle no longer excuses an alarm on a removal whose names all stand, or on a written tuple that cannot deny. The other loosenings remain.
 The backups that aim at a stage now go to the leader, ahead of the request. Another reader found that their own entries could pass for the stage's, so the test also demands that the backup is within 25 entries of the commit.
+
+## From `58df7cbf` to `2ab4ac25`
+
+A second reader, a model that wrote none of these changes, compared the existing tests, harnesses, oracle, checker, simulation, mutants, stages and promises by reading, and ran none of them. It wrote `2ab4ac25`, which only adds tests.
+
+### Loosened
+
+| commit | test or promise | what it may hide |
+| --- | --- | --- |
+| `58a644bb` | The fuzzer takes the shortest of up to 5 timings of a receipt, against the same budget. | This is a rerun until it passes, within a bound. Work that is always over the budget still fails. It hides work that is over it only the first time, with cold memory, which is the only time that a node does it. It also hides work that is over it in most runs. Memory is as strict, and applying is still timed once. |
+| `1d7e4fa3` | The expected failure about deleting a bound store demanded a hold that is revoked for its true reason, and so counted. The plain test demands a wait of 1 s and any receipt but a clean one. | The old assertion would still fail: the server sends no tally. docs/receipts.md now lists it under `servers_unheard`, which does not affect the verdict. So **the promise is narrowed**, and a receipt can be verified beside a session that is stuck. |
+| `1d7e4fa3` | `Holds` lets a receipt count as closed a session that ended as `not_current`, and the harness now always confirms those. | Of need, since the product counts them. The session must still have been confirmed and over. But no run leaves such a session open, which is the mended case, so only one cluster test has it. |
+| `1d7e4fa3` | The harness waits 20 s to take a hold, where it waited 1 s. | Nothing was judged by that limit. A hold that is slow to be granted now makes for fewer sessions. |
+| `2a40f41f`, `90e74c47` | Without a clock, `Available` gives a check 3 round trips more, and each further check of its round 1.5. | No earlier stage had both lines and no clock. In the new one, at 85 ms, a check without relays may take 980 ms, which is nearly the grace period, so that stage shows little but refusals. The 3 round trips are allowed even while nothing has failed. |
+| `f88a6124` | The tests of failing nodes take "has been drained" for a drain that is done, and then force it. | Of need after a freeze, and not after a kill. They no longer see a claim that outlasts a restart. Two tests in `roster.rs` do. |
+| `63f028ab` | The oracle's `takes_from_stranger` leaves out the deletion of a tuple that cannot grant under some model. | A verified deletion of a stranger's block, which denies too much and lets nobody in. It is otherwise much stricter. |
+| `df388a45` | For a block, `left_by_pinning` looks at the checks of all users, and no longer at that of the blocked group itself. | A pinned check of a userset with no members. It is otherwise stricter. |
+| `d115c203` | The test of a deleted region directory deletes again if the agent has just written there. | Nothing of the product's: the failure was the test's own race, and any other error still fails it. The new test of a load does not force the deletion to fall within the load's own steps. |
+| `653ac541` | An owner's replies are compared without the lines `{"stage": "committing"}`. | A leak through how long a write takes, which the test never aimed at. A line that says any more is still compared. |
+| `abd39ccb` | docs/sites.md: servers of a site of over 16 refuse until their turn, if their one node fails together with the running relays. | It is what remains of a wider bug, whose expected failure is gone. No test is expected to fail for it, although promise 16 has no such exception. |
+| `5ad9b149` | By H5, a node no longer believes a record whose signer has expired. | It closes a hole. In return, a server whose record has outlived its signer retires no old node. |
+
+### As strict, stricter or deliberate
+
+| commit | test or promise | verdict |
+| --- | --- | --- |
+| `09d5ba19` | `with_exact_counts` replaces `assert_counted`. | Stricter: one of 3 plays must be exact, and all else must hold in each. A fault that fences in half of the plays still passes 7 times of 8. In the test of 150 rounds, a replay resends the same request, so it is a retry and shows little. There, 3 fenced replies in a row fail the test, which a busy machine may cause. |
+| `2a40f41f`, `90e74c47` | With a clock, `Available` bounds each check without relays, besides its round. | Stricter than at the start. The second commit takes back most of the first: 6 round trips, for 1, whether or not the server's node has failed too. So the checker would not notice a lifeline that does nothing. The protocol's tests would. |
+| `abd39ccb` | The drills `slow_cache` and `dead_relay` | Stricter. Both earlier loosenings are undone. |
+| `abd39ccb` | The drill `slow_node` | Stricter. Only the restarted cache is excused, until its first lease. |
+| `abd39ccb` | The protocol's world and the simulation keep only the links that a cache wants. A lapse has 200 ms, for 900. 4 expected failures are plain tests. | Stricter. A new cache may be 50 ms without a lease, but after 0.6 s and not 2.5 s. |
+| `63f028ab` | The ledger's `assert_people` demands an exact list again. | Stricter. It follows the product's rule, so it cannot show that rule wrong. |
+| `63f028ab` | The oracle's excuses for `reached_nobody` go by what a name has held. | Stricter for former holders. Deliberate for names that the provider has given up, and for a repeated offboarding, which is now verified. |
+| `df388a45`, `6d43780e` | The oracle excuses `unseen` only if an older model may give something. | Stricter, although the second commit widens it again. One condition or wildcard anywhere in the store still excuses every alarm. |
+| `63f028ab`, `df388a45`, `d2ac6d45` | 5 expected failures in `blind_spots.rs`, and that of enrolment tokens, are plain tests with more cases. | Stricter. |
+| `6637ecbb` | The tests of a release mark the requests that repeat left-out ones. | Deliberate. The release no longer guesses. |
+| `56fe6dc5` | The test of a held cluster issues its token after the restore. | Deliberate. A restore ends earlier ones, which a new test demands. |
+| `f88a6124` | A drain's claim lasts until its node has restarted. | Deliberate, with the same 3 cases. |
+| `70f9f58b` | A refusal for an overdue expiry must come within 500 ms. | Stricter, though one quick refusal in 60 s is enough. |
+| `7f2a47a4`, `4585e5ab`, `90d81117`, `956124d8`, `8c7f5655` | Helpers follow new fields and signatures. The reference model numbers its requests by their time. | As strict. |
+| `653ac541` | The mutant `check-is-refused-at-an-expiry` follows its line. | As strict. |
+| `58a644bb`, `50413a1f` | The fuzzer's tests weigh 2 cores. The stage `verify-sites-no-clock` is new. | The first spares them some load, with the same budgets. The second is stricter. |
+| `90d81117`, `d2ac6d45` | SECURITY.md and its gaps: what a relay forged, and an enrolment token after a restore | Wider promises. docs/guarantees.md and docs/limits.md are unchanged. |
