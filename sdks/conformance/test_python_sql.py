@@ -222,6 +222,50 @@ def test_nulls_lookalikes_and_hostile_ids_select_what_checks_allow(select):
     assert 0.1 < seen / (40 * len(ROWS)) < 0.9
 
 
+def test_a_row_that_blocks_a_person_in_any_case_is_left_out(engine, django_models):
+    def admits(**kind):
+        return {"directly_related_user_types": [{"type": "user", **kind}]}
+
+    can_read = {"base": {"this": {}}, "subtract": {"computedUserset": {"relation": "barred"}}}
+    note = {
+        "type": "note",
+        "relations": {"barred": {"this": {}}, "can_read": {"difference": can_read}},
+        "metadata": {"relations": {"barred": admits(), "can_read": admits(wildcard={})}},
+    }
+    names = ["Ida.Li", "ida.li", "iDA.lI", "ida.lie", None]
+    fake = inforce.Fake()
+    for it in [
+        change.create_store("s"),
+        change.write_model(
+            "s", {"schema_version": "1.1", "type_definitions": [{"type": "user"}, note]}
+        ),
+        {"op": "add_people", "users": ["Ida.Li"]},
+        *(change.write_tuple("s", "user:*", "can_read", f"note:{it}") for it in range(5)),
+    ]:
+        fake.admin.write([it])
+    store = fake.cache.store("s")
+    assert not store.check("user:Ida.Li", "can_read", "note:2", links={"barred": "user:iDA.lI"})
+    plan = store.plan("user:Ida.Li", "can_read", "note", columns={"barred": Link("barred")})
+
+    class Memo(models.Model):
+        id = models.IntegerField(primary_key=True)
+        barred = models.TextField(null=True)
+        Meta = type("Meta", (), {"app_label": "memos", "db_table": "memos", "apps": Apps()})
+
+    columns = sa.Column("id", sa.Integer), sa.Column("barred", sa.Text)
+    memos = sa.Table("memos", sa.MetaData(), *columns)
+    text, params = plan.sql(engine.name, id=Field(type="integer"))
+    with engine.begin() as database:
+        memos.create(database)
+        database.execute(memos.insert().values(list(enumerate(names))))
+        rows = database.connection.cursor().execute(f"SELECT id FROM memos WHERE {text}", params)
+        assert sorted(it for (it,) in rows) == [3, 4]
+    condition = plan.sqlalchemy(id=memos.c.id, barred=memos.c.barred)
+    assert ids(engine, sa.select(memos.c.id).where(condition)) == [3, 4]
+    found = Memo.objects.using(engine.name).filter(plan.django(id="pk", barred="barred"))
+    assert sorted(found.values_list("id", flat=True)) == [3, 4]
+
+
 def test_more_ids_than_a_statement_has_parameters(select):
     store = store_of(COLUMNS, [("user:a", "reads", f"chart:{it}") for it in range(100, 70_100)])
     assert select(store.plan("user:a", "can_read", "chart", columns=COLUMNS)) == [*range(100, 118)]

@@ -54,6 +54,20 @@ pub fn fold_subject(name: &str) -> Cow<'_, str> {
     fold_case(untyped(name))
 }
 
+/// `name` in small letters, in capitals, and with a capital to each word, with its accents composed and not.
+fn usual_spellings(name: &str) -> impl Iterator<Item = String> + use<> {
+    let lower = ComposingNormalizerBorrowed::new_nfc().normalize(name).to_lowercase();
+    let words = lower.split_inclusive(|it: char| !it.is_alphanumeric());
+    let title = String::from_iter(words.flat_map(|word| {
+        let mut letters = word.chars();
+        letters.next().into_iter().flat_map(char::to_uppercase).chain(letters)
+    }));
+    let folded = fold_case(name).into_owned();
+    let decomposed = |it: &str| DecomposingNormalizerBorrowed::new_nfd().normalize(it).into_owned();
+    let all = [lower.to_uppercase(), lower, title].map(|it| [decomposed(&it), it]);
+    all.into_iter().flatten().filter(move |it| fold_case(it) == folded)
+}
+
 fn untyped(name: &str) -> &str {
     name.strip_prefix("user:").filter(|&id| id != "*").unwrap_or(name)
 }
@@ -98,21 +112,34 @@ pub fn find<S: Source>(source: &S, subject: &str) -> Result<Option<(Id, S::Recor
     record_name(subject).map_or(Ok(None), |name| source.find(Space::Action, &name))
 }
 
-/// The edges that keep the provider's spelling of a `person` in her record, unless that is the folded
-/// one. Each has its number and 2 bytes, and comes before every [`Edge::spelling`].
+/// The edges that keep the provider's spelling of a `person` in her record, unless the record's name
+/// has it. Each has its number and 2 bytes, and comes before every [`Edge::spelling`].
 pub fn edges_of_name(person: Id, name: &str) -> impl Iterator<Item = Edge> {
     let id = untyped(name);
-    let bytes = if fold_case(id) == id { &[] } else { id.as_bytes() };
+    let is_evident = fold_case(id) == id && PERSON.len() + id.len() <= MAX_NAME_BYTES;
+    let bytes = if is_evident { &[] } else { id.as_bytes() };
     (1..).zip(bytes.chunks(2)).map(move |(nth, pair): (u32, _)| {
         let pair = u16::from_be_bytes([pair[0], pair.get(1).copied().unwrap_or(0)]);
         Edge { action: Id(nth << u16::BITS | u32::from(pair)), ..Edge::person(person) }
     })
 }
 
-/// The provider's spelling of the person `name`, and the folded one, as far as they are others that
-/// no fact mentions. Applications use those all the same.
-pub fn unstored_spellings(source: &impl Source, name: &str) -> Result<Vec<String>, Damaged> {
-    let Some((person, record)) = find(source, name)? else { return Ok(Vec::new()) };
+/// The name under which the provider first sent the person who has this record, if it is a person's.
+pub fn name_of(source: &impl Source, person: Id) -> Result<Option<String>, Damaged> {
+    let record = source.record(Space::Action, person)?;
+    let mut name = Vec::new();
+    source.copy_name(record, &mut name);
+    let name = String::from_utf8(name).map_err(|_| Damaged)?;
+    let Some(folded) = name.strip_prefix(PERSON) else { return Ok(None) };
+    let provided = provided_spelling(source, (person, record))?;
+    Ok(Some(if provided.is_empty() { folded.to_owned() } else { provided }))
+}
+
+/// What [`edges_of_name`] keep.
+fn provided_spelling<S: Source>(
+    source: &S,
+    (person, record): (Id, S::Record),
+) -> Result<String, Damaged> {
     let mut bytes = Vec::new();
     let mut last = Edge::person(person);
     while let Some(edge) = source.seek(record, Edge { action: Id(last.action.0 + 1), ..last })?
@@ -123,15 +150,30 @@ pub fn unstored_spellings(source: &impl Source, name: &str) -> Result<Vec<String
         last = edge;
     }
     bytes.pop_if(|it| *it == 0);
-    let provided = String::from_utf8(bytes).map_err(|_| Damaged)?;
+    String::from_utf8(bytes).map_err(|_| Damaged)
+}
+
+/// The provider's spelling of the person `name`, and the folded one, as far as they are others that
+/// no fact mentions. Applications use those all the same.
+pub fn unstored_spellings(source: &impl Source, name: &str) -> Result<Vec<String>, Damaged> {
+    let Some(person) = find(source, name)? else { return Ok(Vec::new()) };
+    let provided = provided_spelling(source, person)?;
     let mut spellings = Vec::new();
     for spelling in [provided, fold_subject(name).into_owned()] {
-        let is_other = !spelling.is_empty() && spelling != name;
+        let is_other = !spelling.is_empty() && spelling != name && !spellings.contains(&spelling);
         if is_other && source.find(Space::Subject, &spelling)?.is_none() {
             spellings.push(spelling);
         }
     }
     Ok(spellings)
+}
+
+/// The spellings of the person `name` that an application's rows may well have, some of them twice.
+pub(crate) fn likely_spellings(source: &impl Source, name: &str) -> Result<Vec<String>, Damaged> {
+    let Some(person) = find(source, name)? else { return Ok(Vec::new()) };
+    let known = [provided_spelling(source, person)?, fold_subject(name).into_owned()];
+    let known = known.into_iter().filter(|it| !it.is_empty());
+    Ok(known.flat_map(|it| usual_spellings(&it).chain([it])).collect())
 }
 
 /// The other subjects that are the same person as `name`, which has been `found` among them or not.

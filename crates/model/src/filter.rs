@@ -76,8 +76,9 @@ pub enum Filter {
     Or(Vec<Filter>),
     /// Some value of the column is listed.
     In { column: String, ids: Vec<String> },
-    /// No value of the column is listed. That is so if it has none.
-    NotIn { column: String, ids: Vec<String> },
+    /// No value of the column is listed. That is so if it has none. With `any_case`, a value
+    /// counts as listed if it differs from an id only in the case of the letters A to Z.
+    NotIn { column: String, ids: Vec<String>, any_case: bool },
 }
 
 impl Filter {
@@ -91,7 +92,10 @@ impl Filter {
             Self::And(all) => all.iter().all(|it| it.holds(values)),
             Self::Or(any) => any.iter().any(|it| it.holds(values)),
             Self::In { column, ids } => lists(column, ids),
-            Self::NotIn { column, ids } => !lists(column, ids),
+            Self::NotIn { column, ids, any_case: false } => !lists(column, ids),
+            Self::NotIn { column, ids, any_case: true } => !values(column)
+                .into_iter()
+                .any(|it| ids.iter().any(|id| id.eq_ignore_ascii_case(it))),
         }
     }
 

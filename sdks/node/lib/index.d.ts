@@ -59,12 +59,12 @@ export interface Field {
   where?: string;
 }
 
-/** No list is empty. A column with no value satisfies `not_in`. */
+/** No list is empty. A column with no value satisfies `not_in`. `any_case` ignores the case of A to Z. */
 export type Filter =
   | { and: Filter[] }
   | { or: Filter[] }
   | { column: string; in: string[] }
-  | { column: string; not_in: string[] };
+  | { column: string; not_in: string[]; any_case?: true };
 
 /** The rows on which a check would allow the action. Make one for each query. */
 export interface Plan {

@@ -55,16 +55,16 @@ def condition(plan: Plan, fields: Mapping[str, Any]) -> Any:
                 "bad_setting",
             )
 
-    def test(name: str, ids: list[str], selects: bool) -> Any:
+    def test(name: str, part: dict[str, Any]) -> Any:
         many = isinstance(fields[name], tuple)
-        sql = partial(plan._test, ids=ids, selects=selects, many=many)
+        sql = partial(plan._test, part=part, many=many)
         if not many:
             return models.Q(_Test(fields[name], sql))
         rows, field = fields[name]
         # An alias shares the queryset's joins, where a second `filter` would join other rows.
         rows = rows.alias(inforce_value=models.F(field) if isinstance(field, str) else field)
         exists = models.Exists(rows.filter(_Test("inforce_value", sql)))
-        return models.Q(exists if selects else ~exists)
+        return models.Q(exists if "in" in part else ~exists)
 
     def join(is_and: bool, parts: list[Any]) -> Any:
         return reduce(operator.and_ if is_and else operator.or_, parts)

@@ -122,26 +122,26 @@ class Plan:
                 raise BadArgument(message, "bad_setting")
 
     def _fold(
-        self, join: Callable[[bool, list[T]], T], test: Callable[[str, list[str], bool], T]
+        self, join: Callable[[bool, list[T]], T], test: Callable[[str, dict[str, Any]], T]
     ) -> T:
-        """`join` makes an `and`, if told True, or an `or`. `test` makes `in`, or else `not_in`."""
+        """`join` makes an `and`, if told True, or an `or`. `test` makes a column's list."""
 
         def fold(part: Any) -> T:
             if "column" in part:
-                return test(part["column"], part.get("in") or part["not_in"], "in" in part)
+                return test(part["column"], part)
             return join("and" in part, [fold(it) for it in part.get("and") or part["or"]])
 
         return fold(self.filter)
 
-    def _test(self, dialect: str, type: IdType, ids: list[str], selects: bool, many: bool) -> Sql:
+    def _test(self, dialect: str, type: IdType, part: dict[str, Any], many: bool) -> Sql:
         """One list's SQL, in which "@" stands for the column, and "?" for each parameter.
 
         If the column is `many`, it tests whether one value is listed.
         """
-        leaf = {"column": "id", "in" if selects else "not_in": ids}
+        leaf = {**part, "column": "id"}
         alone = {"position": self.position, "token": self.token, "filter": leaf, "columns": {}}
         sql = Sql(**_render(json.dumps(alone), dialect, {"id": Field("@", type)}, "?"))
-        return sql._replace(text=f"(NOT {sql.text})") if many and not selects else sql
+        return sql._replace(text=f"(NOT {sql.text})") if many and "not_in" in part else sql
 
 
 def _render(

@@ -104,16 +104,16 @@ def condition(plan: Plan, columns: Mapping[str, Any]) -> Any:
     values = {name: _value(name, it) for name, it in columns.items()}
     stored = {name: {at: _stored(name, it, at) for at in DIALECTS} for name, it in values.items()}
 
-    def test(name: str, ids: list[str], selects: bool) -> Any:
+    def test(name: str, part: dict[str, Any]) -> Any:
         many = isinstance(columns[name], sa.Select)
         forms = [
-            _form(plan._test(dialect, it.type, ids, selects, many), it.value)
+            _form(plan._test(dialect, it.type, part, many), it.value)
             for dialect, it in stored[name].items()
         ]
         if not many:
             return _Test(*forms)
         exists = _matching(columns[name], forms, columns["id"]).exists()
-        return exists if selects else ~exists
+        return exists if "in" in part else ~exists
 
     if plan.filter is False:
         return sa.false()

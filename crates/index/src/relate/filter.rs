@@ -33,8 +33,8 @@ use crate::{Damaged, Edge, Id, Space, View, people};
 /// The id of a user who has no record.
 const STRANGER: Id = Id(u32::MAX);
 
-/// That of the first of her 2 [unstored spellings](people::unstored_spellings).
-const UNSTORED: Id = Id(u32::MAX - 2);
+/// Stands for every spelling of a person's name that has no id of its own here.
+const UNSTORED: Id = Id(u32::MAX - 1);
 
 /// On which rows of one type may this subject do this action?
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,11 +112,11 @@ impl FilterQuestion<'_> {
             return Ok(Filter::Nothing);
         }
         let mut in_rows = Vec::new();
-        let mut spellings = Vec::new();
-        if user.relation.is_none() && !user.is_wildcard() {
-            spellings = people::unstored_spellings(source, &user.object.subject())?;
+        let subject = user.object.subject();
+        let is_one = user.relation.is_none() && !user.is_wildcard();
+        if is_one && people::find(source, &subject)?.is_some() {
             in_rows = named(source, &others)?;
-            in_rows.extend((0..spellings.len() as u32).map(|nth| Id(UNSTORED.0 + nth)));
+            in_rows.push(UNSTORED);
         }
         let asker = fill::Asker {
             id: holder.map_or(STRANGER, |it| it.0),
@@ -133,10 +133,10 @@ impl FilterQuestion<'_> {
             let place = &places[place];
             let mut names = Vec::with_capacity(ids.len());
             let (stored, unstored) = ids.split_at(ids.partition_point(|&id| id < UNSTORED));
-            names.extend(unstored.iter().rev().map(|&id| match id {
-                STRANGER => user.object.id.to_owned(),
-                _ => spellings[(id.0 - UNSTORED.0) as usize].clone(),
-            }));
+            names.extend(unstored.contains(&STRANGER).then(|| user.object.id.to_owned()));
+            if unstored.contains(&UNSTORED) {
+                names.extend(people::likely_spellings(source, &subject)?);
+            }
             each_name(source, Space::Subject, stored, |name| {
                 names.push(Object::of_subject(&place.kind, name).id.to_owned());
             })?;

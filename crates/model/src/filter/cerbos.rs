@@ -25,7 +25,7 @@ fn condition(filter: &Filter, layout: Layout<'_>) -> Result<Value, BadTable> {
         Filter::Nothing => return Ok(json!({"value": false})),
         Filter::And(parts) => return Result::map(all(parts), |it| expression("and", it)),
         Filter::Or(parts) => return Result::map(all(parts), |it| expression("or", it)),
-        Filter::In { column, ids } | Filter::NotIn { column, ids } => (column, ids),
+        Filter::In { column, ids } | Filter::NotIn { column, ids, .. } => (column, ids),
     };
     let (field, many) = layout.find(column)?;
     let attribute = if column == ID { "" } else { "attr." };

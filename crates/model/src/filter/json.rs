@@ -25,6 +25,9 @@ impl Serialize for Filter {
             Self::In { ids, .. } => map.serialize_entry("in", ids)?,
             Self::NotIn { ids, .. } => map.serialize_entry("not_in", ids)?,
         }
+        if let Self::NotIn { any_case: true, .. } = self {
+            map.serialize_entry("any_case", &true)?;
+        }
         map.end()
     }
 }
@@ -37,6 +40,7 @@ struct Fields {
     column: Option<String>,
     r#in: Vec<String>,
     not_in: Vec<String>,
+    any_case: bool,
 }
 
 struct FilterVisitor;
@@ -54,8 +58,11 @@ impl<'de> Visitor<'de> for FilterVisitor {
 
     /// An empty `and` would select every row, so it is refused like any other empty list.
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Filter, A::Error> {
-        let Fields { and, or, column, r#in, not_in } =
+        let Fields { and, or, column, r#in, not_in, any_case } =
             Fields::deserialize(MapAccessDeserializer::new(map))?;
+        if any_case && not_in.is_empty() {
+            return Err(A::Error::custom("`any_case` goes only with `not_in`"));
+        }
         match (column, (and.len(), or.len(), r#in.len(), not_in.len())) {
             (None, (1.., 0, 0, 0)) => Ok(Filter::And(and)),
             (None, (0, 1.., 0, 0)) => Ok(Filter::Or(or)),
@@ -63,7 +70,7 @@ impl<'de> Visitor<'de> for FilterVisitor {
                 Ok(Filter::In { column, ids: r#in })
             }
             (Some(column), (0, 0, 0, 1..)) if not_in.is_sorted() => {
-                Ok(Filter::NotIn { column, ids: not_in })
+                Ok(Filter::NotIn { column, ids: not_in, any_case })
             }
             _ => {
                 Err(A::Error::custom("each part of a filter has one list, in order and not empty"))

@@ -4,6 +4,7 @@
 //! if it is spelled so byte for byte, whatever its column's collation or affinity. An index serves
 //! only the database's own comparison, so a list that selects rows is tested both ways. A list that
 //! keeps rows out is tested only exactly, since a value that either test missed would let its row in.
+//! One that does so in any case compares both sides in small letters, by no locale.
 
 use std::fmt::Write;
 use std::str::FromStr;
@@ -104,6 +105,13 @@ impl Filter {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Test {
+    In,
+    NotIn,
+    NotInAnyCase,
+}
+
 struct Writer<'a> {
     dialect: Dialect,
     layout: Layout<'a>,
@@ -118,8 +126,14 @@ impl Writer<'_> {
             Filter::Nothing => self.sql.text.push_str("1 = 0"),
             Filter::And(parts) => self.join(parts, " AND ")?,
             Filter::Or(parts) => self.join(parts, " OR ")?,
-            Filter::In { column, ids } => self.list(column, ids, true)?,
-            Filter::NotIn { column, ids } => self.list(column, ids, false)?,
+            Filter::In { column, ids } => self.list(column, ids, Test::In)?,
+            Filter::NotIn { column, ids, any_case: false } => {
+                self.list(column, ids, Test::NotIn)?
+            }
+            Filter::NotIn { column, ids, any_case: true } => {
+                let ids = Vec::from_iter(ids.iter().map(|it| it.to_ascii_lowercase()));
+                self.list(column, &ids, Test::NotInAnyCase)?;
+            }
         }
         self.sql.text.push(')');
         Ok(())
@@ -132,7 +146,7 @@ impl Writer<'_> {
         })
     }
 
-    fn list(&mut self, column: &str, ids: &[String], selects: bool) -> Result<(), BadTable> {
+    fn list(&mut self, column: &str, ids: &[String], kind: Test) -> Result<(), BadTable> {
         let (Field { sql, id_type, from, belongs }, _) = self.layout.find(column)?;
         let value = match (sql, self.dialect) {
             (Some(sql), _) => format!("({sql})"),
@@ -140,9 +154,9 @@ impl Writer<'_> {
             // SQLite takes a name in double quotes for a string, if no column has it.
             (None, Dialect::Sqlite) => format!("`{column}`"),
         };
-        let mut test = self.dialect.test(*id_type, selects);
+        let mut test = self.dialect.test(*id_type, kind);
         if let Some(from) = from {
-            let not = if selects { "" } else { "NOT " };
+            let not = if kind == Test::In { "" } else { "NOT " };
             _ = write!(self.sql.text, "{not}EXISTS (SELECT 1 FROM {from} WHERE ");
             belongs.iter().for_each(|it| _ = write!(self.sql.text, "({it}) AND "));
             test = format!("{not}({test}))");
@@ -188,12 +202,17 @@ impl Writer<'_> {
 }
 
 impl Dialect {
-    /// Whether the value `@` is among the ids `?` or, unless it `selects`, whether it is not.
+    /// Whether the value `@` is among the ids `?` or, by its `kind`, whether it is not.
     /// NULL is among none, where a plain `NOT IN` would drop its row. Every `?` is the same list.
-    fn test(self, id_type: IdType, selects: bool) -> String {
+    fn test(self, id_type: IdType, kind: Test) -> String {
+        let selects = kind == Test::In;
+        let lowers = kind == Test::NotInAnyCase && id_type == IdType::Text;
         match self {
+            Self::Postgresql if lowers => {
+                "@ IS NULL OR lower(@ COLLATE \"C\") <> ALL(CAST(? AS text[]))".into()
+            }
             Self::Postgresql => postgresql_test(id_type, selects).into(),
-            Self::Sqlite => sqlite_test(id_type, selects),
+            Self::Sqlite => sqlite_test(id_type, selects, lowers),
         }
     }
 }
@@ -214,9 +233,10 @@ fn postgresql_test(id_type: IdType, selects: bool) -> &'static str {
 }
 
 /// Any column there can hold any kind of value, and an expression converts none before it compares.
-fn sqlite_test(id_type: IdType, selects: bool) -> String {
+fn sqlite_test(id_type: IdType, selects: bool, lowers: bool) -> String {
     const IDS: &str = "(SELECT value FROM json_each(?))";
     let exact = match id_type {
+        IdType::Text if lowers => "lower(CAST(@ AS TEXT))",
         IdType::Text => "CAST(@ AS TEXT)",
         // The result of `CASE` has no affinity.
         IdType::Integer => "CASE typeof(@) WHEN 'blob' THEN CAST(@ AS TEXT) ELSE @ END",

@@ -3,6 +3,7 @@
 use foldhash::HashSet;
 use inforce_model::filter::{Filter, MAX_IDS};
 
+use super::UNSTORED;
 use crate::relate::{Stop, Unanswerable};
 use crate::{Damaged, Id};
 
@@ -100,12 +101,18 @@ impl Tree {
     fn spell(self, spell: &Speller<'_, '_>) -> Result<Filter, Damaged> {
         match self {
             Self::List(List { place, selects, ids, .. }) => {
+                let any_case = ids.contains(&UNSTORED);
                 let mut ids = Vec::from_iter(ids);
                 ids.sort_unstable();
                 let (column, mut ids) = spell(place, &ids)?;
                 ids.sort_unstable();
+                ids.dedup();
                 let column = column.to_owned();
-                Ok(if selects { Filter::In { column, ids } } else { Filter::NotIn { column, ids } })
+                Ok(if selects {
+                    Filter::In { column, ids }
+                } else {
+                    Filter::NotIn { column, ids, any_case }
+                })
             }
             // Every permission rests on some tuple, so no model holds on all rows.
             Self::Operator { is_and: true, parts } if parts.is_empty() => Err(Damaged),
@@ -126,8 +133,12 @@ impl List {
     }
 
     /// Two values of a column that has many may each be in one list, so those can only be united.
+    /// A list of all a person's spellings ignores case, so it only ever shortens one that selects.
     fn can_take(&self, other: &Self, is_and: bool) -> bool {
-        self.place == other.place && !(self.many && (self.narrows(is_and) || other.narrows(is_and)))
+        let is_exact = [self, other].iter().all(|it| !it.ids.contains(&UNSTORED));
+        self.place == other.place
+            && (is_exact || (is_and && (self.selects || other.selects)))
+            && !(self.many && (self.narrows(is_and) || other.narrows(is_and)))
     }
 
     /// Becomes the conjunction or the disjunction of the two. Only a list that narrows can end empty.
