@@ -1,11 +1,11 @@
-# A rename lifts a block that had followed `user:ana` out of a group
+# A rename lifted a block that had followed `user:ana` out of a group
 
-State: open.
+State: mended.
 
 **How it showed.** An independent tester of the fixes found it. `user:ana` kept a tombstone of a blocked group. The provider renamed `ana`, and the new name was allowed.
 
-**Cause.** A rename passes over a typed spelling that holds nothing, and does not count tombstones.
+**Cause.** A rename passed over a typed spelling that held nothing, and did not count tombstones.
 
-**No fix yet.** Counting them in `may_claim` and `rename` passes the test. It also deactivates more spellings, which the oracle's provider must first be taught.
+**Fix.** From the third edition on, a typed spelling that has a tombstone is the provider's to rename and to deactivate. The oracle's provider follows the same rule.
 
-**Test.** `known_issue_a_rename_sheds_the_tombstone_of_a_typed_spelling`, in the state.
+**Test.** `a_rename_moves_the_tombstone_of_a_typed_spelling`, in the state.

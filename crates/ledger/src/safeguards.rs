@@ -25,6 +25,9 @@ const STEPS_PER_CHANGE: usize = 6;
 /// The groups that judging may visit. Each costs far more than a membership of one that it has seen.
 const MAX_GROUPS: usize = 100_000;
 
+/// The tuples that a search for a group's blocks may read once it has left the directory's groups.
+const STEPS_BEYOND_GROUPS: usize = 10_000;
+
 /// What judging a brief request may read: about a millisecond of work, and more for a longer one.
 fn few_steps(ops: &[Op<'_>]) -> usize {
     2_000 + 64 * ops.len()
@@ -113,8 +116,8 @@ impl Ledger {
         })
     }
 
-    /// Whether, in a store of `label`, a tuple that can deny names the members of `group` or of a
-    /// group above it. Those that have been `seen` in a store carry none. It says so too if it runs out
+    /// Whether, in a store of `label`, a block names the members of `group`, or of a group or a team
+    /// above it. Those that have been `seen` in a store carry none. It says so too if it runs out
     /// of `steps`.
     fn carries_block<'a>(
         &'a self,
@@ -129,19 +132,24 @@ impl Ledger {
         let is_reader =
             |it: &str| it == store || (own.is_shared() && self.stores.sharers.contains(it));
         let mut unvisited = vec![group];
+        let mut steps_beyond = None;
         while let Some(group) = unvisited.pop() {
             if !seen.insert((store, group)) {
                 continue;
             }
             let links = self.index.view().edges(Relation::Objects, group);
             for tuple in reverse.edges(Relation::Shares, group).chain(links) {
-                if !spend(steps, 1) {
+                if !spend(steps, 1) || steps_beyond.as_mut().is_some_and(|it| !spend(it, 1)) {
                     return true;
                 }
                 let label = &self.stores.labels[&tuple.to.0];
                 if label.can_deny && is_reader(&label.store) {
                     if !self.stores.is_bound(tuple.to) {
-                        return true;
+                        let is_block = label.denies_at_home || label.may_block_rows;
+                        if is_block || self.edition() < Edition::Third {
+                            return true;
+                        }
+                        steps_beyond.get_or_insert(STEPS_BEYOND_GROUPS);
                     }
                     unvisited.push(tuple.action);
                 }

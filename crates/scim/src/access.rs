@@ -161,6 +161,15 @@ impl<'a> Access<'a> {
             || self.pin().is_some_and(|pin| pin.tuples_of(name).any(|it| !it.is_wildcard()))
     }
 
+    /// Whether a rename of `name` has anything to move. A tombstone gives nothing, but carries a block.
+    pub(crate) fn has_anything_to_move(&self, name: &Name) -> bool {
+        self.holds_anything(name)
+            || (self.ledger.edition() >= Edition::Third
+                && self
+                    .pin()
+                    .is_some_and(|pin| pin.tombstones_of(name).any(|it| !it.is_wildcard())))
+    }
+
     /// Whether `name` is deactivated, and would have grants or groups again if that were lifted.
     pub(crate) fn withholds_access(&self, name: &Name) -> bool {
         self.is_deactivated(name) && self.holds_anything(name)
@@ -330,6 +339,10 @@ impl<'a> Access<'a> {
             self.push(Change::Leave { subject: member, group: old.clone() })?;
             tombstones.iter().filter_map(|it| it.write(None)).try_for_each(|it| self.push(it))?;
         }
+        if tombstones_of.is_some() {
+            let nestings = ledger.tombstones_for_renaming(old, new);
+            nestings.iter().filter_map(|it| it.write(None)).try_for_each(|it| self.push(it))?;
+        }
         let sheds_blocks =
             || fold_subject(old) != fold_subject(new) && self.rows_may_block(old, "user");
         if ledger.is_suspended(old) || sheds_blocks() {
@@ -363,7 +376,7 @@ impl<'a> Access<'a> {
     /// Refuses a name that a tuple cannot spell, since going on would shed that tuple.
     fn move_tuples(&mut self, old: &Name, new: &Name) -> Result<(), Error> {
         let Some(pin) = self.pin().cloned() else { return Ok(()) };
-        let keeps_blocks = self.rows_may_block(old, "group");
+        let keeps_blocks = ["user", "group"].iter().any(|kind| self.rows_may_block(old, kind));
         for tuple in tuples(&pin, old).filter(|it| !it.is_bound) {
             let unspellable = Error::unspellable;
             let moved = tuple.renamed(old, new).ok_or_else(unspellable)?;

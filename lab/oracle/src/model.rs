@@ -127,14 +127,19 @@ impl Model {
 
     /// The kinds of tuple that some relation reaches through an odd number of `but not`s.
     pub(crate) fn denying_labels(&self) -> BTreeSet<Label> {
-        self.reach(self.definitions.keys(), true).0
+        self.reach(self.definitions.keys(), true, true).0
+    }
+
+    /// Those of them that deny a check on their own object.
+    pub(crate) fn blocking_labels(&self) -> BTreeSet<Label> {
+        self.reach(self.definitions.keys(), true, false).0
     }
 
     /// Those that can give a relation which nothing subtracts.
     pub(crate) fn granting_labels(&self) -> BTreeSet<Label> {
-        let (_, read) = self.reach(self.definitions.keys(), true);
+        let (_, read) = self.reach(self.definitions.keys(), true, true);
         let is_permission = |&&key: &&Key| !read.contains(&Reading { key, is_subtracted: true });
-        self.reach(self.definitions.keys().filter(is_permission), false).0
+        self.reach(self.definitions.keys().filter(is_permission), false, true).0
     }
 
     /// The kinds of tuple that the `starts` lead to and have `subtracted` or not, and all their readings.
@@ -142,6 +147,7 @@ impl Model {
         &self,
         starts: impl Iterator<Item = &'a Key>,
         subtracted: bool,
+        follows_tuples: bool,
     ) -> (BTreeSet<Label>, BTreeSet<Reading>) {
         let mut labels = BTreeSet::new();
         let mut seen = BTreeSet::new();
@@ -155,7 +161,10 @@ impl Model {
             definition.rule.each_leaf(reading.is_subtracted, &mut |leaf, is_subtracted| {
                 let (read, onward) = self.reads(key, leaf);
                 labels.extend(read.into_iter().filter(|_| is_subtracted == subtracted));
-                unvisited.extend(onward.into_iter().map(|key| Reading { key, is_subtracted }));
+                let onward = onward
+                    .into_iter()
+                    .filter(|_| follows_tuples || !matches!(leaf, Rule::This | Rule::FromUnit(_)));
+                unvisited.extend(onward.map(|key| Reading { key, is_subtracted }));
             });
         }
         (labels, seen)

@@ -42,6 +42,8 @@ pub(crate) struct Store {
     pub(crate) tuples: BTreeMap<Tuple, Terms>,
     /// The kinds of tuple that any model of the store has ever subtracted, unless forgotten since.
     pub(crate) denying: BTreeSet<Label>,
+    /// Those of them that any has subtracted on their own object.
+    blocking: BTreeSet<Label>,
     pub(crate) is_bound: bool,
     /// The kinds of membership that could deny in any bound store, since there last was none.
     denying_anywhere: BTreeSet<Label>,
@@ -109,6 +111,7 @@ impl World {
     pub(crate) fn facts(&self) -> Self {
         let mut world = self.clone();
         world.stores.values_mut().for_each(|it| it.denying.clear());
+        world.stores.values_mut().for_each(|it| it.blocking.clear());
         world.stores.values_mut().for_each(|it| it.denying_anywhere.clear());
         world.stores.values_mut().for_each(|it| it.people.clear());
         world

@@ -185,6 +185,19 @@ impl Directory {
         }
     }
 
+    /// The deactivated administrators who are the user `id` and nobody else, under names that no user has had.
+    pub(super) fn deactivated_aliases(&self, id: Id, access: &Access<'_>) -> Vec<Name> {
+        let is_hers =
+            |it: &Stated| matches!(*it, Stated::User(user) | Stated::Matched(user) if user == id);
+        let names = self.administrators.iter().filter(|it| is_hers(it.1)).map(|it| it.0);
+        let is_alias = |name: &&Name| {
+            self.stated(name).is_some()
+                && !access.ledger.is_person(name)
+                && self.users_called(name).all(|it| Some(it) == self.subject(id))
+        };
+        names.filter(is_alias).filter(|it| access.is_deactivated(it)).cloned().collect()
+    }
+
     /// Whether the administrator `name` is locked out because she may be a user who has left.
     pub fn may_have_left(&self, name: &str) -> bool {
         let could_be_a_leaver = self.has_had_leaver && !self.is_sole_sender(name);

@@ -150,7 +150,30 @@ impl Directory {
         {
             self.keep_locked_out(name, id, access);
         }
+        if revision.active() == Some(true) {
+            let follows_login = administrator.as_ref().filter(|_| access.is_deactivated(before));
+            self.activate_aliases((id, before), follows_login, entry, access)?;
+        }
         revise_administrator(active, before, [old_administrator, administrator], access)
+    }
+
+    /// Lets back in the administrators who are this user, `except` one that comes back with her login.
+    /// She may have another `externalId` by now, or have been let in by hand.
+    fn activate_aliases(
+        &self,
+        (id, user): (Id, &Name),
+        except: Option<&Name>,
+        entry: LogEntry,
+        access: &mut Access<'_>,
+    ) -> Result<(), Error> {
+        if access.ledger.edition() < Edition::Third {
+            return Ok(());
+        }
+        for name in self.deactivated_aliases(id, access).iter().filter(|&it| Some(it) != except) {
+            self.may_restore(Entitlement::Login(user), entry)?;
+            access.activate(name)?;
+        }
+        Ok(())
     }
 
     fn is_locked(

@@ -1,5 +1,6 @@
 //! Tests that a deactivation ends its user's rights under any name, and that nobody's ends the next.
 
+use inforce_api::DEACTIVATED;
 use inforce_audit::Trail;
 use inforce_rights::Need;
 
@@ -144,6 +145,37 @@ fn a_new_external_id_does_not_free_an_administrator_from_her_user() {
     assert!(node.provision_as(&maria, &revision(&deactivation, json!({"externalId": "other"}))));
     assert!(node.provision(&deactivation));
     assert!(!node.has_rights(&maria));
+}
+
+#[test]
+fn an_administrator_under_an_external_id_comes_back_with_her_user() {
+    for is_let_in_by_hand in [true, false] {
+        let mut node = Node::new();
+        let leaves = node.hire(json!({"userName": "di", "externalId": "S1"}));
+        assert_eq!(node.identify(&Actor::root(), "S1", json!({"user": "di"})), APPLIED);
+        assert!(node.provision(&leaves));
+        if is_let_in_by_hand {
+            let leave = json!([{"op": "leave", "subject": "di", "group": DEACTIVATED}]);
+            assert_eq!(node.write(&Actor::root(), "by hand", leave), APPLIED);
+        } else {
+            assert!(node.provision(&revision(&leaves, json!({"externalId": "S2"}))));
+        }
+        assert!(!node.has_rights(&signed_in("S1")));
+        assert!(node.provision(&revision(&leaves, json!({"active": true}))));
+        assert!(node.has_rights(&signed_in("S1")));
+        assert!(node.provision(&leaves));
+        assert!(!node.has_rights(&signed_in("S1")));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the old name locks her out")]
+fn known_issue_a_rename_locks_out_an_administrator_who_is_spelt_like_the_old_name() {
+    let mut node = Node::new();
+    let bo = node.hire(json!({"userName": "bo"}));
+    assert_eq!(node.identify(&Actor::root(), "Bo", json!({"user": "bo"})), APPLIED);
+    assert!(node.provision(&revision(&bo, json!({"userName": "bob"}))));
+    assert!(node.has_rights(&signed_in("Bo")), "the old name locks her out");
 }
 
 #[test]

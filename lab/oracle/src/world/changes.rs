@@ -91,6 +91,7 @@ impl World {
             };
             store.tuples.retain(|&tuple, terms| is_admitted(tuple, terms));
             store.denying = store.models.iter().flat_map(Model::denying_labels).collect();
+            store.blocking = store.models.iter().flat_map(Model::blocking_labels).collect();
             let tombstones = store.tuples.iter().filter(|it| it.1.is_tombstone);
             let (shared, own): (BTreeSet<_>, _) = tombstones
                 .map(|it| Label::of(*it.0))
@@ -245,6 +246,7 @@ impl Store {
 
     fn remodel(&mut self, model: &Model) -> Duty {
         self.denying.extend(model.denying_labels());
+        self.blocking.extend(model.blocking_labels());
         self.models.push(model.clone());
         self.forget_unused();
         match model.condition {
@@ -267,6 +269,7 @@ impl Store {
             self.models.iter().any(|it| it.has_label(label))
                 || self.tuples.keys().any(|&it| Label::of(it) == label)
         });
+        self.blocking.retain(|it| self.denying.contains(it));
     }
 
     fn bind(&mut self) -> Duty {

@@ -66,7 +66,12 @@ impl World {
             || self
                 .memberships
                 .iter()
-                .any(|it| it.below == typed && it.above.entity != Entity::Deactivated);
+                .any(|it| it.below == typed && it.above.entity != Entity::Deactivated)
+            || self
+                .stores
+                .values()
+                .flat_map(|it| it.tuples.keys())
+                .any(|it| it.user == User::Literal(entity));
         (holds && entity.kind() == Type::User)
             .then_some(typed)
             .into_iter()
@@ -104,19 +109,21 @@ impl World {
         let bound = || self.stores.values().filter(|it| it.is_bound);
         let can_deny =
             |tuple: Tuple| bound().any(|it| it.denying_anywhere.contains(&Label::of(tuple)));
-        let nestings = bound().flat_map(|it| it.tuples.keys().copied());
-        let nestings = nestings.filter(|&it| Key::of(it) == Key::BOUND && can_deny(it));
-        let nestings = nestings.filter_map(|it| match it.user {
-            User::Members(below) => Some(Link { below, above: it.object }),
+        let tuples = || bound().flat_map(|store| store.tuples.keys().map(move |&it| (store, it)));
+        let link = |tuple: Tuple| match tuple.user {
+            User::Members(below) | User::One(below) => Some(Link { below, above: tuple.object }),
             _ => None,
-        });
-        let groups = above(membership.above.entity, &nestings.collect());
-        let is_block = |store: &Store, tuple: Tuple| {
-            matches!(tuple.user, User::Members(it) | User::One(it) if groups.contains(&it))
-                && Key::of(tuple) != Key::BOUND
-                && store.can_deny(tuple)
         };
-        let is_blocked = bound().any(|store| store.tuples.keys().any(|&it| is_block(store, it)));
+        let ways = tuples().filter(|&(store, it)| match Key::of(it) == Key::BOUND {
+            true => can_deny(it),
+            false => store.can_deny(it),
+        });
+        let groups = above(membership.above.entity, &ways.filter_map(|it| link(it.1)).collect());
+        let is_blocked = tuples().any(|(store, tuple)| {
+            link(tuple).is_some_and(|it| groups.contains(&it.below))
+                && Key::of(tuple) != Key::BOUND
+                && store.blocking.contains(&Label::of(tuple))
+        });
         if is_blocked && bound_tuple(membership).is_some_and(can_deny) {
             self.disband(membership);
         } else {

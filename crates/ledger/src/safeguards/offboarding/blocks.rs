@@ -2,6 +2,7 @@
 
 use foldhash::{HashMap, HashSet};
 use inforce_index::{Edge, Id, Relation, Space, View};
+use inforce_model::Object;
 
 use crate::{Ledger, StoredTuple};
 
@@ -42,6 +43,31 @@ impl Ledger {
             };
             tuples.into_iter().filter_map(tombstone).collect()
         }
+    }
+
+    /// The tombstones by which the rows that block the group `old` block whoever is in `new`, now or
+    /// later. There are some only where a model lets groups contain groups.
+    pub fn tombstones_for_renaming(&self, old: &str, new: &str) -> Vec<StoredTuple> {
+        let nesting = |label: u32| {
+            let store = self.stores.readers(Id(label)).next()?;
+            let relation = self.stores.bound_relation(store)?;
+            let [old, new] = [old, new].map(|it| Object::of_subject("group", it));
+            Some(StoredTuple {
+                store: store.id.clone(),
+                user: format!("{new}#{relation}"),
+                relation: relation.to_owned(),
+                object: old.to_string(),
+                expires_unix_ms: None,
+                condition: None,
+                can_deny: true,
+                can_grant: false,
+                is_bound: false,
+                is_tombstone: true,
+            })
+        };
+        let copies = self.stores.copies.values().filter(|it| !it.is_ending());
+        let labels = copies.map(|it| it.labels[1]);
+        labels.filter(|it| self.stores.labels[it].may_block_rows).filter_map(nesting).collect()
     }
 
     /// Whether a block may reach the members of `group` through their tuples of `label`, which can deny.
