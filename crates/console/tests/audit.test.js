@@ -45,3 +45,18 @@ test("the trail is filtered, and exported whole with its formulas disarmed", asy
   await press(page, "Filter");
   await expect(page.getByText("No entry matches.")).toBeVisible();
 });
+
+test("the trail shows an amendment of the histories", async ({ page, cluster }) => {
+  await cluster.write([grant("amos", "read", "crib/9")]);
+  // A real one would stay with the cluster that the other tests share.
+  await page.route("**/v1/audit?*", async (route) => {
+    const response = await route.fetch();
+    const json = await response.json();
+    const amendment = { changes: [], administration: { amend: { replaces: ["00c0ffee"] } } };
+    json.entries = [{ ...json.entries[0], ...amendment }];
+    await route.fulfill({ response, json });
+  });
+  await visit(page, "audit");
+  await expect(page.getByText("Replace the histories 00c0ffee")).toBeVisible();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});

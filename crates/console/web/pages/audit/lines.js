@@ -75,6 +75,9 @@ function changed(it, style) {
         : ["Stop following the directory's groups in ", store(it.store)],
     supply: () => ["Take ", action(it.relation), " from each check in ", store(it.store)],
     unsupply: () => ["Keep ", action(it.relation), " in ", store(it.store), " again"],
+    close_store: () => ["Close ", store(it.store), " until it has been filled"],
+    open_store: () => ["Open ", store(it.store)],
+    add_people: () => ["Ignore case in whatever denies ", text(it.users.join(", "))],
     write_tuple: () => [adding, spelled(it, style), " in ", store(it.store), until],
     delete_tuple: () => ["Delete ", spelled(it, style), " in ", store(it.store)],
   };
@@ -90,6 +93,7 @@ function administered(action, { text, resource, time }) {
   if (action.restore) return ["Restore the cluster, and hold it"];
   if (action.release) return ["Release the cluster, so that servers answer again"];
   if (action.seal) return ["Seal the cluster against every further change"];
+  if (action.amend) return ["Replace the histories ", text(action.amend.replaces.join(", "))];
   if (action.review) {
     const found = action.review.unjustified ? "unjustified" : "justified";
     return [`Review the emergency access at position ${action.review.position}: ${found}`];
