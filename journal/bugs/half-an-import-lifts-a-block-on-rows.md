@@ -1,18 +1,15 @@
-# Half an import lifts a block on access that comes from a link
+# Half an import lifted a block on access that comes from a link
 
-State: open.
+State: mended.
 
 **How it showed.** An independent tester of the clients copied a store with `reader: author but not blocked`, whose authors are supplied by the application. The import was killed before its 60,000 blocks. The copy then allowed 60 of 60 blocked authors.
 
 **Cause.** An export puts the blocks before the stored tuples that grant. But a store answers from its first model on, and a link grants with no stored tuple. By reading, a contextual tuple does too, and `store migrate` has the same gap.
 
-**Fix.** None was built, for lack of time. No order of the lines helps: a block needs its model, a model is alone in its request, and a link counts even before its relation is supplied. We considered two designs:
+**Fix.** A copy is closed by its second line and opened by its last, and so is a migration. A closed store has a flag in its entry, by which no model answers a check, a plan or a list. Only a store with no model can be closed, so closing takes no access away. An export of a store that can have no block is as it was.
 
-| design | what it takes |
-| --- | --- |
-| A store is created closed, refuses every check, and is opened by the line after its last block. | A new change and a flag in the index. It would cover migrations too, so we prefer it. |
-| The export starts with stand-in models in which every `but not` is false, and writes the real ones after the blocks. | No new format, but the stand-ins stay in the copy's history, and deny where they should refuse. |
+No order of the lines would have helped: a block needs its model, and a link counts even before its relation is supplied. Stand-in models would have stayed in the copy's history, and denied where they should refuse.
 
-Until then, point no application at a copy before its import has ended with 0.
+**Test.** `half_a_copy_lifts_no_block_on_access_that_comes_from_a_link`, in the ledger, restarts the copy after each line.
 
-**Test.** `known_issue_half_a_copy_lifts_a_block_on_access_that_comes_from_a_link` in `crates/ledger/tests/ledger/relations/filters.rs`.
+**Cost.** Two new changes, `close_store` and `open_store`. A copy answers nothing until its import has ended. A file that 0.2 exported has neither line. A question about the past goes by the tuples of that time, as it does for any time at which servers refused.

@@ -1,4 +1,4 @@
-# The trail and a watch miss a lock-out's other spellings
+# A watch misses a lock-out's other spellings
 
 State: open.
 
@@ -6,8 +6,10 @@ State: open.
 
 **Cause.** A lock-out reaches a person's other spellings when a check is made. That is no fact, so no entry has it among its effects. A search compared bytes.
 
-**Fix, in part.** A search for a person also covers her name in lower case, and in each case that a fact mentions now. It still misses any other case whose last fact has gone, since a segment's filter holds only exact names. A watch is unchanged: entries would have to record who is a person, or each lock-out that follows from that.
+**Fix, in part.** A search for a person matches every name that folds as hers does, and a segment's filter now has the folded spelling of each subject too. The filters that earlier releases sealed are asked for the spellings that facts mention, and in their time no lock-out reached another.
 
-**Test.** In the cluster tests `other_spellings::`, `a_search_for_a_person_finds_the_lockouts_of_her_other_spellings` shows the fix. `known_issue_a_search_misses_a_spelling_that_no_fact_mentions_any_more` and `known_issue_a_watch_names_only_the_spelling_that_was_suspended` show the rest.
+A watch is unchanged. Its entries would need an effect for each spelling whose lock-out begins or ends, also through a group. One suspension of a firm would then walk all its members while it holds the log, and a mirror would take the effects for facts that it could resume. A mirror can instead compare a provider's users without regard to case.
 
-**Cost.** A search for a person probes each segment's filter for each spelling.
+**Test.** In the cluster tests `other_spellings::`, `a_search_for_a_person_finds_the_lockouts_of_her_other_spellings` and `a_search_finds_a_spelling_that_no_fact_mentions_any_more` show the fix, as does the trail's `a_search_for_a_person_finds_any_spelling_in_a_sealed_segment`. `known_issue_a_watch_names_only_the_spelling_that_was_suspended` shows the rest.
+
+**Cost.** Volumes have the format 5, whose filter takes 3 more bytes for each subject with a capital.

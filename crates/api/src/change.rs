@@ -10,6 +10,9 @@ use crate::{BadText, ModelJson, Name, StoreName, Ulid, bounded};
 /// The most actions that one `define_role` may list.
 pub const MAX_ROLE_ACTIONS: usize = 10_000;
 
+/// The most users of one [`Change::AddPeople`].
+pub const MAX_PEOPLE: usize = 1_000;
+
 /// Who may do what to which resource: a row of a grants file, or what a check asks.
 #[derive(
     Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema, IntoParams,
@@ -153,6 +156,14 @@ pub enum Change {
     /// Retires `model`, which must be the newest, so that the one before it answers again. This must
     /// be the only change.
     RollBackModel { store: StoreName, model: Ulid },
+    /// Has a store that has no model yet answer no question until it is opened, so that a copy does not
+    /// answer without its blocks. This must be the only change.
+    CloseStore { store: StoreName },
+    /// Ends that. This must be the only change.
+    OpenStore { store: StoreName },
+    /// Has whatever denies one of these `users` of an identity provider deny her other spellings too,
+    /// for good, as in the cluster that a store is copied from. This must be the only change.
+    AddPeople { users: Vec<Name> },
 }
 
 impl Change {
@@ -235,6 +246,8 @@ struct Fields {
     role: Option<Name>,
     #[serde(default, deserialize_with = "actions")]
     actions: Option<Vec<Name>>,
+    #[serde(default, deserialize_with = "users")]
+    users: Option<Vec<Name>>,
     parent: Option<Name>,
     store: Option<StoreName>,
     name: Option<StoreName>,
@@ -274,10 +287,17 @@ enum Op {
     Supply,
     Unsupply,
     RollBackModel,
+    CloseStore,
+    OpenStore,
+    AddPeople,
 }
 
 fn actions<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Name>>, D::Error> {
     bounded::list::<MAX_ROLE_ACTIONS, _, _>(from).map(Some)
+}
+
+fn users<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Name>>, D::Error> {
+    bounded::list::<MAX_PEOPLE, _, _>(from).map(Some)
 }
 
 impl Fields {
@@ -338,6 +358,9 @@ impl TryFrom<Fields> for Change {
             Op::RollBackModel => take!(RollBackModel { store, model }),
             Op::Supply => take!(Supply { store, relation }),
             Op::Unsupply => take!(Unsupply { store, relation }),
+            Op::CloseStore => take!(CloseStore { store }),
+            Op::OpenStore => take!(OpenStore { store }),
+            Op::AddPeople => take!(AddPeople { users }),
         };
         match fields.left_over() {
             Some(field) => Err(format!("this op takes no field `{field}`")),

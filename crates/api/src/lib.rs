@@ -48,7 +48,7 @@ pub use break_glass::{
     BREAK_GLASS_PREFIX, BreakGlassReply, BreakGlassRequest, DEFAULT_BREAK_GLASS_SECONDS,
     MAX_BREAK_GLASS_SECONDS, ReviewPage, ReviewQuery, ReviewRequest,
 };
-pub use change::{Change, Grant, MAX_ROLE_ACTIONS, Must, OldCondition, Precondition};
+pub use change::{Change, Grant, MAX_PEOPLE, MAX_ROLE_ACTIONS, Must, OldCondition, Precondition};
 pub use check::{
     Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, FallbackChecks, MAX_CHECKS,
     Verdict,

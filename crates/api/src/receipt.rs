@@ -94,6 +94,8 @@ impl Change {
             | Self::DeleteStore { .. }
             | Self::RetireModel { .. }
             | Self::Supply { .. }
+            | Self::CloseStore { .. }
+            | Self::OpenStore { .. }
             | Self::BindGroups { relation: Some(_), .. } => false,
             // A tuple may be a block, a model may lift one, and a role may lose an action.
             _ => true,

@@ -3,7 +3,7 @@
 //! The filter is blocked: a name's bits share one word, so a lookup reads 12 bytes of the file.
 
 use inforce_api::{Administration, ApiToken, FactKind, Name, RightsChange};
-use inforce_ledger::{Fact, Op};
+use inforce_ledger::{Fact, Op, fold_subject};
 use inforce_rights::ROOT_ACTOR;
 
 use crate::record::Record;
@@ -49,12 +49,26 @@ impl Probe {
     }
 }
 
-/// The filters of release 0.1 are not `with_stores`.
-pub(crate) fn build(segment: &Segment, with_stores: bool) -> Vec<u64> {
+/// What a filter tells. Each has all that those before it have.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Coverage {
+    /// The names that a segment mentions, as in release 0.1.
+    Names,
+    /// The stores whose tuples it has, as in release 0.2.
+    Stores,
+    /// The folded spelling of each name that could be a person's.
+    People,
+}
+
+pub(crate) fn build(segment: &Segment, coverage: Coverage) -> Vec<u64> {
+    let with_stores = coverage >= Coverage::Stores;
     let mut probes = Vec::new();
     for linked in &segment.records {
         let (record, api_token) = linked.parts();
         add_probes(&record, &mut probes);
+        if coverage >= Coverage::People {
+            add_folded_probes(&record, &mut probes);
+        }
         let tuples = record.implied.iter().filter(|it| with_stores && it.0.kind == FactKind::Tuple);
         for store in tuples.map(|(fact, _)| Probe::store(fact.action)) {
             probes.extend((probes.last() != Some(&store)).then_some(store));
@@ -81,6 +95,7 @@ fn add_probes(record: &Record<'_>, probes: &mut Vec<Probe>) {
     for op in &record.request.changes {
         match *op {
             Op::RevokeAll { subject } => probes.push(Probe::of(subject)),
+            Op::AddPeople { ref users } => probes.extend(users.iter().copied().map(Probe::of)),
             Op::WriteTuple { .. } | Op::DeleteTuple { .. } => {
                 probes.extend(op.ends().iter().flatten().map(|end| Probe::of(end)));
             }
@@ -88,6 +103,25 @@ fn add_probes(record: &Record<'_>, probes: &mut Vec<Probe>) {
         }
     }
     probes.extend(record.implied.iter().flat_map(of_fact));
+}
+
+fn add_folded_probes(record: &Record<'_>, probes: &mut Vec<Probe>) {
+    let mut add = |subject: &str| {
+        let folded = fold_subject(subject);
+        probes.extend((folded != subject).then(|| Probe::of(&folded)));
+    };
+    administrator(record).into_iter().for_each(&mut add);
+    for op in &record.request.changes {
+        match *op {
+            Op::RevokeAll { subject } => add(subject),
+            Op::AddPeople { ref users } => users.iter().copied().for_each(&mut add),
+            Op::WriteTuple { .. } | Op::DeleteTuple { .. } => {
+                op.ends().iter().for_each(|[user, _]| add(user));
+            }
+            _ => op.fact().iter().for_each(|it| add(it.0.from)),
+        }
+    }
+    record.implied.iter().for_each(|it| add(it.0.from));
 }
 
 /// Those who have seen a record's token, and so may be its real actor. Root is left out, since it

@@ -8,7 +8,7 @@ use inforce_api::{
     AuditEntry, AuditOutcome, AuditQuery, Change, Effect, FactKind, Name, StoreName,
     TupleCondition, TupleEffects, Ulid, time,
 };
-use inforce_ledger::{Fact, Op, TupleKey};
+use inforce_ledger::{Fact, Op, TupleKey, fold_subject};
 use inforce_model::{ALL_GROUPS, User};
 
 use crate::bloom::{administrator, issuers};
@@ -35,6 +35,8 @@ pub(crate) struct Filter<'a> {
     pub(crate) query: &'a AuditQuery,
     /// Empty if any subject will do.
     pub(crate) subjects: Vec<Name>,
+    /// The folded spelling of the subject, if she is a person. Every name that folds so is hers.
+    pub(crate) person: Option<String>,
     /// Empty if any resource will do.
     pub(crate) resources: Vec<Name>,
     /// The groups whose own facts match as the subject's do. Their other members' do not.
@@ -46,13 +48,16 @@ impl<'a> Filter<'a> {
         Self {
             query,
             subjects: query.subject.iter().flat_map(covered).collect(),
+            person: None,
             resources: query.resource.iter().flat_map(covered).collect(),
             groups: groups.iter().map(Name::as_str).collect(),
         }
     }
 
     fn has(&self, subjects: &[&str], resources: &[&str]) -> bool {
-        is_among(&self.subjects, subjects) && is_among(&self.resources, resources)
+        let is_hers = |person: &str| subjects.iter().any(|it| fold_subject(it) == person);
+        (is_among(&self.subjects, subjects) || self.person.as_deref().is_some_and(is_hers))
+            && is_among(&self.resources, resources)
     }
 }
 
@@ -179,6 +184,7 @@ fn weight_of_change(op: &Op<'_>) -> usize {
     match op {
         Op::RevokeAll { subject } => weight([*subject]),
         Op::DefineRole { role, actions } => weight(actions.iter().chain([role]).copied()),
+        Op::AddPeople { users } => weight(users.iter().copied()),
         Op::WriteModel { definition, .. } => weight([*definition]),
         Op::WriteTuple { tuple, condition: Some((name, context)), .. } => {
             weight([tuple.store, tuple.user, tuple.relation, tuple.object, name, context])
@@ -193,6 +199,7 @@ fn weight_of_change(op: &Op<'_>) -> usize {
 fn change_matches(op: &Op<'_>, filter: &Filter<'_>) -> bool {
     match (op, op.fact()) {
         (_, Some((fact, _))) => fact_matches(&fact, filter),
+        (Op::AddPeople { users }, None) => filter.has(users, &[]),
         (Op::RevokeAll { subject }, None) => filter.has(&[subject], &[]),
         (_, None) => match op.ends() {
             Some([user, object]) => {
@@ -280,6 +287,11 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
         }
         Op::RollBackModel { store, model } => {
             Change::RollBackModel { store: valid(store), model: valid(model) }
+        }
+        Op::SetClosed { store, is_closed: true } => Change::CloseStore { store: valid(store) },
+        Op::SetClosed { store, is_closed: false } => Change::OpenStore { store: valid(store) },
+        Op::AddPeople { ref users } => {
+            Change::AddPeople { users: users.iter().copied().map(name).collect() }
         }
         Op::DeleteStore { store } => Change::DeleteStore { store: valid(store) },
         Op::WriteModel { store, definition, id: chosen } => Change::WriteModel {

@@ -6,6 +6,7 @@ use std::time::Instant;
 use inforce_api::{
     AuditEntry, AuditOutcome, AuditPage, AuditQuery, Name, PageSize, StoreInfo, Timestamp, unix_ms,
 };
+use inforce_ledger::fold_subject;
 use inforce_model::DIRECTORY;
 use inforce_protocol::Position;
 use memchr::memmem::Finder;
@@ -25,8 +26,9 @@ impl Reader {
         self.search_widely(query, &[], &[])
     }
 
-    /// The same, where the subject is also called by its other `spellings`, and what happened to one
-    /// of `groups` counts as having happened to it.
+    /// The same, where what happened to one of `groups` counts as having happened to the subject. If
+    /// it has `spellings`, which must include the folded one, it is a person, and is found in any case.
+    /// The filters of earlier releases' segments can be asked only for those.
     pub fn search_widely(
         &self,
         query: &AuditQuery,
@@ -41,6 +43,7 @@ impl Reader {
         let started = Instant::now();
         let mut filter = Filter::new(query, groups);
         filter.subjects.extend_from_slice(spellings);
+        filter.person = spellings.first().map(|it| fold_subject(it).into_owned());
         let mut page = Page { filter, entries: Vec::new(), bytes: 0, effects: 0 };
         for meta in in_order(self.metas(after, through), query) {
             if !self.may_match(meta, &page.filter) {
@@ -91,7 +94,7 @@ impl Reader {
     }
 
     fn may_match(&self, meta: &SegmentMeta, wanted: &Filter<'_>) -> bool {
-        let Filter { query, subjects, resources, groups } = wanted;
+        let Filter { query, subjects, resources, groups, .. } = wanted;
         if !overlaps(query, meta.earliest_ms, meta.latest_ms) {
             return false;
         }

@@ -182,3 +182,18 @@ fn a_search_for_one_stores_tuples_reads_no_segment_that_has_only_anothers() {
     assert!(search(small).unwrap().entries.iter().map(|it| it.position).eq([Position(6)]));
     search(large).unwrap_err();
 }
+
+#[test]
+fn a_search_for_a_person_finds_any_spelling_in_a_sealed_segment() {
+    let name = |it: &str| Name::new(it).unwrap();
+    let resource = |n: usize| name(&format!("{n:n>1024}"));
+    let grant =
+        |n| Grant { subject: name("bo"), action: name("read"), resource: resource(n) }.grant();
+    let suspension = vec![Change::Suspend { subject: name("aNA") }];
+    let (trail, _dir) = trail_of([suspension.clone(), (0..20_000).map(grant).collect()]);
+    assert_eq!(trail.sealed().len(), 1);
+    let query = AuditQuery { subject: Some(name("Ana")), ..AuditQuery::default() };
+    let found = trail.search_widely(&query, &[name("ana")], &[]).unwrap().entries;
+    assert_eq!(Vec::from_iter(found.into_iter().map(|it| it.changes)), [suspension]);
+    assert!(trail.search(&query).unwrap().entries.is_empty(), "any other name goes by its bytes");
+}

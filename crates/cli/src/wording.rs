@@ -50,6 +50,9 @@ pub(crate) fn change(change: &Change) -> String {
         Change::RollBackModel { store, model } => {
             format!("model rollback {} {model}", harmless(store))
         }
+        Change::CloseStore { store } => format!("close-store {}", harmless(store)),
+        Change::OpenStore { store } => format!("open-store {}", harmless(store)),
+        Change::AddPeople { users } => phrase("add-people", users),
         Change::DeleteStore { store } => format!("store delete {}", harmless(store)),
         Change::WriteModel { store, id, .. } => {
             format!("model write {}{}", harmless(store), with_id(id))

@@ -18,7 +18,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
-use inforce_api::DEACTIVATED;
+use inforce_api::{DEACTIVATED, Name};
 use inforce_index::{Delta, Edge, Expiry, Id, Lifetime, Pinned, Relation, Space, View};
 
 use self::fresh::FreshNames;
@@ -55,6 +55,8 @@ pub(crate) struct Batch<'a> {
     dropped_labels: Vec<u32>,
     /// If the batch is one change to a store or a model, the facts that it adds (true) and removes.
     restructured: Option<Vec<(Fact<String>, bool)>>,
+    /// Whom it makes [people](crate::case::people).
+    people: Vec<Name>,
     /// Names that the state does not have yet.
     fresh: FreshNames<'a>,
     steps: Vec<Step>,
@@ -105,6 +107,7 @@ pub(crate) struct Finished {
     pub(crate) delta: Delta,
     pub(crate) touches: Vec<Touch>,
     pub(crate) effects: Effects,
+    pub(crate) people: Vec<Name>,
 }
 
 #[derive(Clone, Copy)]
@@ -156,6 +159,7 @@ impl<'a> Batch<'a> {
             stores,
             dropped_labels: Vec::new(),
             restructured: None,
+            people: Vec::new(),
             fresh: FreshNames::default(),
             steps: Vec::new(),
             terms: HashMap::default(),
@@ -248,7 +252,7 @@ impl<'a> Batch<'a> {
         let delta = self.end(&mut effects);
         let mut fresh = Vec::with_capacity(self.fresh.iter().count());
         fresh.extend(self.fresh.into_names().map(|(space, id, name)| (space, id, name.into())));
-        Finished { differences, fresh, delta, touches, effects }
+        Finished { differences, fresh, delta, touches, effects, people: self.people }
     }
 
     /// Gives back the ids that it has taken. Its stores must be dropped.
@@ -306,6 +310,8 @@ impl<'a> Batch<'a> {
             | Op::BindGroups { .. }
             | Op::Bind { .. }
             | Op::Supply { .. }
+            | Op::SetClosed { .. }
+            | Op::AddPeople { .. }
             | Op::RollBackModel { .. }
             | Op::RetireModel { .. } => {
                 unreachable!("{op:?} stands alone")

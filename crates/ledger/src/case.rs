@@ -28,7 +28,7 @@ pub(crate) struct CaseIndex {
     is_fork: bool,
     hasher: RandomState,
     /// Who become [`people`] with the entry that is being applied.
-    new_people: Vec<Name>,
+    pub(crate) new_people: Vec<Name>,
 }
 
 /// After a power cut, every check waits until the index has been built.

@@ -109,6 +109,12 @@ pub enum Hazard {
     // Preconditions.
     /// One cannot be judged until an expiry that is due has come. This outcome is not remembered.
     Expiring,
+
+    // Copies.
+    /// The store has a model, so applications may be using it.
+    CannotClose,
+    /// The spellings of a name are not all one person's here.
+    NotOnePerson,
 }
 
 impl Hazard {

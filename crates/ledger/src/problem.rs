@@ -182,10 +182,15 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
     (kind, detail.to_owned())
 }
 
-/// What is wrong with a change that concerns a supplied relation, if this is one.
+/// What is wrong with a change that concerns a supplied relation or a copy, if this is one.
 fn of_supply(hazard: Hazard, op: Option<&Op<'_>>) -> Option<(ProblemKind, String)> {
     use ProblemKind::Conflict;
     let (kind, detail) = match (hazard, op) {
+        (Hazard::CannotClose, _) => (Conflict, "only a store that has no model yet can be closed"),
+        (Hazard::NotOnePerson, _) => (
+            Conflict,
+            "one of these users has a slash, or differs only in case from a group of this cluster",
+        ),
         (Hazard::HasTuples, Some(Op::Supply { .. })) => (
             Conflict,
             "that relation has tuples; have every check bring its links, and then delete them",

@@ -21,7 +21,8 @@ pub(crate) struct Rewrite {
 
 impl Ledger {
     pub(crate) fn publish(&mut self, finished: Finished) -> Result<Delta, Error> {
-        let Finished { differences, fresh, mut delta, touches, effects } = finished;
+        let Finished { differences, fresh, mut delta, touches, effects, people } = finished;
+        self.case_index.new_people.extend(people);
         let before = effects.implies_any().then(|| self.index.pin());
         self.watches
             .tell(|| touches.into_iter().chain(differences.iter().filter_map(|it| it.touch())));

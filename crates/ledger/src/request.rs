@@ -187,6 +187,13 @@ pub enum Op<'a> {
         relation: &'a str,
         prefix: &'a str,
     },
+    SetClosed {
+        store: &'a str,
+        is_closed: bool,
+    },
+    AddPeople {
+        users: Vec<&'a str>,
+    },
 }
 
 /// Bytes that [`Request::encode`] did not write.
@@ -288,7 +295,7 @@ fn read_changes<'de: 'a, 'a, D: Deserializer<'de>>(from: D) -> Result<Vec<Op<'a>
 }
 
 impl<'a> Op<'a> {
-    /// Whether it changes a store or a model, and so must be the only change of its request.
+    /// Whether it changes a store, a model or who is a person, and so must be the only change of its request.
     pub fn stands_alone(&self) -> bool {
         matches!(
             self,
@@ -300,6 +307,8 @@ impl<'a> Op<'a> {
                 | Self::Bind { .. }
                 | Self::Supply { .. }
                 | Self::RollBackModel { .. }
+                | Self::SetClosed { .. }
+                | Self::AddPeople { .. }
         )
     }
 
@@ -310,6 +319,7 @@ impl<'a> Op<'a> {
             | Self::WriteModel { store, .. }
             | Self::RetireModel { store, .. }
             | Self::Supply { store, .. }
+            | Self::SetClosed { store, .. }
             | Self::RollBackModel { store, .. }
             | Self::Bind { store, .. }
             | Self::BindGroups { store, .. } => Some(store),
@@ -402,6 +412,11 @@ impl<'a> From<&'a Change> for Op<'a> {
                 Self::Supply { store, relation, is_supplied: false }
             }
             Change::RollBackModel { store, model } => Self::RollBackModel { store, model },
+            Change::CloseStore { store } => Self::SetClosed { store, is_closed: true },
+            Change::OpenStore { store } => Self::SetClosed { store, is_closed: false },
+            Change::AddPeople { users } => {
+                Self::AddPeople { users: users.iter().map(Name::as_str).collect() }
+            }
             Change::DeleteStore { store } => Self::DeleteStore { store },
             Change::WriteModel { store, definition, id } => {
                 Self::WriteModel { store, definition, id: id.as_deref() }

@@ -166,6 +166,7 @@ impl Ledger {
             | Op::DeleteStore { .. }
             | Op::RetireModel { .. }
             | Op::Supply { .. }
+            | Op::SetClosed { .. }
             | Op::RollBackModel { .. }
             | Op::BindGroups { relation: None, .. } => Growth::None,
             Op::DefineRole { role, ref actions }
@@ -184,6 +185,7 @@ impl Ledger {
             | Op::WriteTuple { .. }
             | Op::CreateStore { .. }
             | Op::WriteModel { .. }
+            | Op::AddPeople { .. }
             | Op::Bind { .. }
             | Op::BindGroups { .. } => Growth::Ordinary,
         }

@@ -104,6 +104,9 @@ pub struct Store {
     pub(crate) labels: OrdSet<u32>,
     #[serde(skip)]
     pub(crate) binding: Option<Binding>,
+    /// None of its models answers. A snapshot has this in its index.
+    #[serde(skip)]
+    pub(crate) is_closed: bool,
 }
 
 /// A model that answers.
@@ -248,6 +251,14 @@ impl Stores {
             to: it.prefix.clone(),
         });
         names.chain(models).chain(conditional).chain(supplied).chain(binding).collect()
+    }
+
+    /// Learns from a snapshot's index which stores are closed.
+    fn recall_closed(&mut self, view: View<'_>) {
+        let is_closed = |id: &&String| plan::is_closed(&view, id).expect("the index is intact");
+        for id in Vec::from_iter(self.by_id.keys().filter(is_closed).cloned()) {
+            self.by_id[&id].is_closed = true;
+        }
     }
 
     /// Whether there is nothing to keep, as in every cluster that has only grants.

@@ -16,7 +16,9 @@ pub enum Unanswerable {
     NoStore,
     #[error("several stores have that name; use an id, or delete the others")]
     AmbiguousStore,
-    #[error("the store has no such model, or it has been retired")]
+    #[error(
+        "the store has no such model, or it has been retired, or the store is still being copied"
+    )]
     NoModel,
     #[error("the model does not define this relation for the object's type")]
     UnknownRelation,

@@ -55,6 +55,8 @@ pub(crate) fn check(
         | Op::Supply { store, .. } => !owns(store),
         Op::CreateStore { .. }
         | Op::DeleteStore { .. }
+        | Op::SetClosed { .. }
+        | Op::AddPeople { .. }
         | Op::Bind { .. }
         | Op::BindGroups { .. } => true,
     });

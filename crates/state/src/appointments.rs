@@ -131,6 +131,11 @@ impl State {
     /// share, or deactivate a user who could be it. Anybody with `change` could otherwise stop her
     /// own deactivation.
     pub(super) fn spare_providers(&self, request: &Request<'_>) -> Result<(), Refusal> {
+        if let [Op::AddPeople { users }] = &request.changes[..]
+            && self.spells_a_provider(users)
+        {
+            return Err(Refusal::StopsProvider(0));
+        }
         if self.administrators.rights(request.actor).is_none_or(|it| it.operate) {
             return Ok(());
         }

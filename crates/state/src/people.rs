@@ -27,6 +27,17 @@ impl State {
         names.retain(|it| {
             !self.ledger.is_person(it) && directory.is_one_person(it, &self.directory, &self.ledger)
         });
+        self.without_providers(names)
+    }
+
+    /// Whether one of `users` is another spelling of a provider, whom her lock-out would stop.
+    pub(super) fn spells_a_provider(&self, users: &[&str]) -> bool {
+        let new = users.iter().copied().filter(|it| !self.ledger.is_person(it));
+        let new = Vec::from_iter(new.flat_map(Name::new));
+        new.len() != self.without_providers(new).len()
+    }
+
+    fn without_providers(&self, mut names: Vec<Name>) -> Vec<Name> {
         let provisioners = self.provisioners().take_while(|_| !names.is_empty());
         let providers = Vec::from_iter(provisioners.filter(|it| self.could_be_provider(it)));
         names.retain(|name| {

@@ -30,6 +30,8 @@ struct Source {
     subtracts_treats: bool,
     /// Whether a newer model has renamed a parameter that the one tuple sets.
     has_renamed_parameter: bool,
+    /// Whether the model demands a condition of a block.
+    blocks_need_conditions: bool,
     tuples: Vec<&'static str>,
     /// Tuples that the pages pass over.
     unlisted: Vec<&'static str>,
@@ -67,6 +69,12 @@ impl Source {
                         json!({"difference": {"base": {"this": {}}, "subtract": treats}});
                     model["type_definitions"][2]["metadata"]["relations"]["outsider"] =
                         json!({"directly_related_user_types": [{"type": "user"}]});
+                }
+                if this.blocks_need_conditions {
+                    model["conditions"] = with_parameter(MODEL, "ward")["conditions"].take();
+                    model["type_definitions"][2]["metadata"]["relations"]["blocked"] = json!({
+                        "directly_related_user_types": [
+                            {"type": "user"}, {"type": "user", "wildcard": {}, "condition": "near"}]});
                 }
                 json!({"authorization_models": [model]})
             }
@@ -138,8 +146,8 @@ async fn a_history_that_lacks_its_end_neither_revives_a_tuple_nor_lifts_a_block(
 async fn a_copy_that_a_restore_may_have_undone_in_part_is_not_said_to_have_caught_up() {
     let tuples = vec!["user:ana treats patient:1", "user:ana blocked patient:1"];
     let migrate = Arc::new(Source { tuples, ..Source::default() }).serve().await;
-    // The store and its model are written before the tuples.
-    let migrate = inforce(&format!("{migrate} --url {}", restored_after(2).await));
+    // The store is created and closed, and its model is written, before the tuples.
+    let migrate = inforce(&format!("{migrate} --url {}", restored_after(3).await));
     let ran = migrate.env("INFORCE_TOKEN", "t").run().await;
     ran.ended(1, "has begun a new history");
     ran.ended(1, "the unfinished copy must be deleted");
@@ -267,4 +275,26 @@ async fn a_tuple_whose_parameter_was_renamed_is_copied_under_the_model_that_has_
     cluster.inforce(&Arc::new(source).serve().await).run().await.ended(0, "2 models, 1 tuple");
     let explain = format!("explain user:ana treats patient:1 --store {STORE} --model {MODEL}");
     cluster.inforce(&explain).run().await.ended(0, "allowed");
+}
+
+#[tokio::test]
+async fn a_block_that_lacks_its_condition_is_not_left_out() {
+    let cluster = Cluster::start(0).await;
+    let tuples = vec!["user:ana treats patient:1", "user:* blocked patient:1"];
+    let source = Source { tuples, blocks_need_conditions: true, ..Source::default() };
+    let ran = cluster.inforce(&Arc::new(source).serve().await).run().await;
+    ran.ended(1, "can deny, but no model admits it");
+    ran.ended(1, "the unfinished copy has been deleted");
+}
+
+#[tokio::test]
+async fn an_unfinished_copy_answers_nothing() {
+    let cluster = Cluster::start(0).await;
+    let source = Arc::new(Source { stalled: Some(Notify::new()), ..Source::default() });
+    let mut command = cluster.inforce(&source.clone().serve().await).spawn();
+    source.stalled.as_ref().unwrap().notified().await;
+    let explain = format!("explain user:ana treats patient:1 --store {STORE}");
+    let ran = cluster.inforce(&explain).run().await;
+    command.kill().await.unwrap();
+    ran.ended(1, "still being copied");
 }

@@ -3,7 +3,7 @@
 use inforce_api::{AuditQuery, Change};
 use serde_json::json;
 
-use crate::harness::{Cluster, reader};
+use crate::harness::{Cluster, inforce, reader};
 
 /// Only `Ana` is the provider's.
 async fn with_ana_and_bo() -> Cluster {
@@ -36,13 +36,11 @@ async fn a_search_for_a_person_finds_the_lockouts_of_her_other_spellings() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the search lacks what locked her out")]
-async fn known_issue_a_search_misses_a_spelling_that_no_fact_mentions_any_more() {
+async fn a_search_finds_a_spelling_that_no_fact_mentions_any_more() {
     let cluster = with_ana_and_bo().await;
     cluster.write([suspend("ANA")]).await;
     cluster.write([Change::Resume { subject: "ANA".parse().unwrap() }]).await;
     let found = found(&cluster, "Ana").await;
-    drop(cluster);
     assert!(found.contains(&suspend("ANA")), "the search lacks what locked her out");
 }
 
@@ -60,8 +58,7 @@ async fn known_issue_a_watch_names_only_the_spelling_that_was_suspended() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "with another condition, context or expiry")]
-async fn known_issue_no_copy_holds_a_persons_blocks_that_have_different_conditions() {
+async fn a_copy_holds_a_persons_blocks_that_have_different_conditions() {
     let cluster = with_ana_and_bo().await;
     let blocked = json!({"directly_related_user_types": [{"type": "user", "condition": "at"}]});
     let chart = json!({"type": "chart", "metadata": {"relations": {"blocked": blocked,
@@ -80,13 +77,20 @@ async fn known_issue_no_copy_holds_a_persons_blocks_that_have_different_conditio
         json!({"op": "write_model", "store": "s", "definition": model}),
         block("user:Ana", 1),
         block("user:ANA", 2),
+        json!({"op": "write_tuple", "store": "s", "user": "user:aNa", "relation": "reader", "object": "chart:1"}),
     ] {
         cluster.write([serde_json::from_value::<Change>(change).unwrap()]).await;
     }
     let export = cluster.inforce("export --store s").run().await.succeeded();
     drop(cluster);
-    let copy = Cluster::start(0).await;
-    let imported = copy.inforce("import -").feed(&export).await;
-    drop(copy);
-    imported.succeeded();
+    let copy = Cluster::start(1).await;
+    copy.inforce("import -").feed(&export).await.succeeded();
+    for (here, code, word) in [(1, 1, "deny"), (2, 1, "deny"), (3, 0, "allow")] {
+        let mut check = inforce("check user:aNa reader chart:1 --store s --wait 30s --cache");
+        check = check
+            .arg(&copy.server(0).cache)
+            .arg("--context")
+            .arg(json!({"here": here}).to_string());
+        check.run().await.ended(code, word);
+    }
 }

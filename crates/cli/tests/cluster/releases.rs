@@ -148,6 +148,17 @@ async fn assert_recorded_answers(cluster: &Cluster) {
             eventually("she is one person", async || export(command).await.contains(&line)).await;
             expected.push_str(&line);
         }
+        if let Some(creation) = expected.lines().find(|it| it.contains("create_store")) {
+            let id = &serde_json::from_str::<Value>(creation).unwrap()["id"];
+            let mut users = vec!["Jo-1", "Jo-2", "di-1", "di-2", "ed-1", "ed-2"];
+            users.retain(|it| !it.starts_with("Jo") || expected.contains(it));
+            let has_them = async || people_in(&export(command).await).1 == users;
+            eventually("the sweep has come to every user", has_them).await;
+            expected.push_str(&people_in(&export(command).await).0);
+            for op in ["close_store", "open_store"] {
+                expected.push_str(&format!("{{\"op\":\"{op}\",\"store\":{id}}}\n"));
+            }
+        }
         assert_eq!(sorted_lines(&export(command).await), sorted_lines(&expected));
     }
     for line in recorded("replies.txt").lines() {
@@ -157,6 +168,17 @@ async fn assert_recorded_answers(cluster: &Cluster) {
             assert_kept(&old, &reply(cluster.http(node, Method::GET, path)).await.1);
         }
     }
+}
+
+/// The line of an `export` that lists the provider's users, and those in order.
+fn people_in(export: &str) -> (String, Vec<String>) {
+    let Some(line) = export.lines().find(|it| it.contains("add_people")) else {
+        return Default::default();
+    };
+    let users = serde_json::from_str::<Value>(line).unwrap()["users"].take();
+    let mut users: Vec<String> = serde_json::from_value(users).unwrap();
+    users.sort();
+    (format!("{line}\n"), users)
 }
 
 fn sorted_lines(text: &str) -> Vec<&str> {

@@ -462,9 +462,10 @@ async fn a_store_is_exported_and_imported_whole_and_watched() {
     old.write(many.map(|it| serde_json::from_value(it).unwrap())).await;
     let export = old.inforce("export --store h").run().await.succeeded();
     let line = |number: usize| export.lines().nth(number - 1).unwrap();
-    assert!(line(5).contains(r#""relation":"blocked""#), "blocks come first");
-    assert!(line(6).contains("bind_groups"), "the binding precedes the other tuples");
-    new.inforce("import -").feed(&format!("{export}{{}}\n")).await.ended(2, "line 25010");
+    assert!(line(3).contains("close_store") && line(25_010).contains("open_store"));
+    assert!(line(6).contains(r#""relation":"blocked""#), "blocks come first");
+    assert!(line(7).contains("bind_groups"), "the binding precedes the other tuples");
+    new.inforce("import -").feed(&format!("{export}{{}}\n")).await.ended(2, "line 25012");
     new.inforce("import -").feed(&export).await.ended(0, "changes in force");
     assert!(new.export_store().await == old.export_store().await);
     assert!(!new.reads("ana", 1).await && new.reads("bo", 2).await && new.reads("24999", 3).await);

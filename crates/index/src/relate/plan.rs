@@ -42,6 +42,9 @@ const CODE_BITS: u32 = 4;
 /// Stands in a store's entry for the model that it does not have yet.
 const NO_MODEL: u32 = Id::LIMIT - 1;
 
+/// Marks the entry of a store none of whose models answers.
+const CLOSED: u32 = 8;
+
 /// The name of a record. It is empty, and so names nothing, if its parts are too long.
 pub type RecordName = ArrayString<MAX_NAME_BYTES>;
 
@@ -136,11 +139,23 @@ pub fn model_entry(model: ModelNumber) -> Entry {
 }
 
 /// The entry of a store, whose record by id is `store`.
-pub fn store_entry(store: Id, newest_model: Option<ModelNumber>, uses: Uses) -> Entry {
+pub fn store_entry(
+    store: Id,
+    newest_model: Option<ModelNumber>,
+    uses: Uses,
+    is_closed: bool,
+) -> Entry {
     let flags = u32::from(uses.conditions)
         | u32::from(uses.supplied_links) << 1
-        | u32::from(uses.hidden_groups) << 2;
+        | u32::from(uses.hidden_groups) << 2
+        | if is_closed { CLOSED } else { 0 };
     (flags, [store.0, newest_model.map_or(NO_MODEL, |model| model.0)])
+}
+
+/// Whether the store that has this id is closed.
+pub fn is_closed(source: &impl Source, store: &str) -> Result<bool, Damaged> {
+    let Some(record) = find(source, &[STORE, store])? else { return Ok(false) };
+    Ok(entry(source, record, 0)?.0 & CLOSED != 0)
 }
 
 /// The edges that give `record` these entries.
@@ -284,6 +299,7 @@ pub(super) fn choose(
         return Err(Unanswerable::AmbiguousStore.into());
     }
     let number = match model {
+        _ if flags & CLOSED != 0 => NO_MODEL,
         Some(id) => match source.find(Space::Action, &model_name(Id(store), id))? {
             Some(record) => entry(source, record, 0)?.1[0],
             None => NO_MODEL,

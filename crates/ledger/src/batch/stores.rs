@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use foldhash::HashSet;
 use imbl::OrdSet;
-use inforce_api::Ulid;
+use inforce_api::{Name, Ulid};
 use inforce_index::relate::Unanswerable;
 use inforce_index::relate::plan::{self, Entry, ModelNumber};
 use inforce_index::{Edge, Id, Relation, Space};
@@ -19,6 +19,12 @@ use crate::stores::{Label, MAX_MODELS, Mirror, Model, Store};
 impl Batch<'_> {
     /// Makes a change that [stands alone](Op::stands_alone). `created` is the id of what it creates.
     pub(crate) fn restructure(&mut self, op: &Op<'_>, created: &str, unix_ms: u64) {
+        self.changes += 1;
+        if let Op::AddPeople { users } = op {
+            self.people = users.iter().copied().flat_map(Name::new).collect();
+            self.restructured = Some(Vec::new());
+            return;
+        }
         let store = &op.store().map_or_else(|| created.to_owned(), |it| self.judged(it).id);
         let before = self.stores.facts(store);
         match *op {
@@ -54,13 +60,15 @@ impl Batch<'_> {
                 batch.supply(store, relation, is_supplied);
                 store.models.len()
             }),
+            Op::SetClosed { store, is_closed } => {
+                self.save(Store { is_closed, ..self.judged(store) })
+            }
             _ => unreachable!("{op:?} does not stand alone"),
         }
         let after = self.stores.facts(store);
         let removed = before.difference(&after).map(|it| (it.clone(), false));
         let added = after.difference(&before).map(|it| (it.clone(), true));
         self.restructured = Some(removed.chain(added).collect());
-        self.changes += 1;
     }
 
     pub(crate) fn drop_label(&mut self, label: u32) {
@@ -83,6 +91,7 @@ impl Batch<'_> {
             models: Vec::new(),
             labels: OrdSet::new(),
             binding: None,
+            is_closed: false,
         };
         // An id must never be mistaken for a name.
         if name.parse::<Ulid>().is_err() {
@@ -248,7 +257,7 @@ impl Batch<'_> {
             supplied_links: labels().any(|it| it.is_supplied),
             hidden_groups: store.narrow_prefix().is_some(),
         };
-        plan::store_entry(self.store_record(&store.id), newest, uses)
+        plan::store_entry(self.store_record(&store.id), newest, uses, store.is_closed)
     }
 
     fn store_record(&mut self, key: &str) -> Id {

@@ -1,12 +1,12 @@
 //! Keeps the records of [people] in step with the names of subjects.
 //!
-//! Those records follow from the names, and are no facts: no request spells them, and the audit trail
+//! Those records follow from the names, and are no facts, so the audit trail
 //! has none. A person stays for good, as the lock-out and the blocks of a deleted user do.
 
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use inforce_api::Name;
+use inforce_api::{Change, MAX_PEOPLE, Name};
 use inforce_index::people::{self, NewSpelling, record_name};
 use inforce_index::relate::Source;
 use inforce_index::relate::plan::{self, RecordName};
@@ -56,11 +56,12 @@ impl Spellings {
     /// Those of every person who has any.
     pub(crate) fn of_all(view: View<'_>) -> impl Iterator<Item = Self> {
         let people = (0..view.id_limit(Space::Action)).map(Id);
-        let all = people.map(move |person| {
-            let listed = view.edges_from(Edge::spelling(person, Id(0))).map(|it| it.action);
-            Self { subjects: listed.filter(|&it| !view.hides(Space::Subject, it)).collect() }
-        });
-        all.filter(|it| !it.subjects.is_empty())
+        people.map(move |it| Self::of(view, it)).filter(|it| !it.subjects.is_empty())
+    }
+
+    fn of(view: View<'_>, person: Id) -> Self {
+        let listed = view.edges_from(Edge::spelling(person, Id(0))).map(|it| it.action);
+        Self { subjects: listed.filter(|&it| !view.hides(Space::Subject, it)).collect() }
     }
 
     /// Their names, with the provider's and the folded one, whether a fact mentions those or not.
@@ -97,6 +98,23 @@ impl Pin {
         let (person, _) = intact(people::find(&view, name))?;
         let digits = view.edges(Relation::Plan, person).map(|it| u64::from(it.action.0));
         Some(Position(digits.fold(0, |high, low| high * u64::from(Id::LIMIT) + low)))
+    }
+
+    /// The changes that tell another cluster who the people are: all, or those who are locked out.
+    pub(crate) fn copy_of_people(&self, all: bool) -> impl Iterator<Item = Change> {
+        let view = self.index.view();
+        let is_locked_out = move |person| {
+            Spellings::of(view, person).subjects.iter().any(|&it| self.own_suspension(it).is_some())
+        };
+        let records = (0..view.id_limit(Space::Action)).map(Id);
+        let people = records
+            .filter(move |&it| view.contains(Edge::person(it)) && (all || is_locked_out(it)));
+        let mut names =
+            people.filter_map(move |it| Name::new(intact(people::name_of(&view, it))?).ok());
+        std::iter::from_fn(move || {
+            let users = Vec::from_iter(names.by_ref().take(MAX_PEOPLE));
+            (!users.is_empty()).then_some(Change::AddPeople { users })
+        })
     }
 
     /// Those other spellings, as far as facts mention them.

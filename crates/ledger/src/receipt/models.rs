@@ -36,6 +36,7 @@ impl Baseline {
         }
         let is_evident = match op {
             Op::CreateStore { .. } | Op::DeleteStore { .. } | Op::RetireModel { .. } => true,
+            Op::SetClosed { .. } => true,
             Op::WriteModel { .. } | Op::RollBackModel { .. } => {
                 let store = remodelled(&self.stores, std::slice::from_ref(op));
                 store.is_none_or(|it| self.populated(it).next().is_none())

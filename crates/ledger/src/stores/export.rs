@@ -1,28 +1,19 @@
 //! A store as the changes that would make it again.
 
-use std::collections::BTreeMap;
-
 use foldhash::HashSet;
 use inforce_api::{Change, TypedId};
 use inforce_index::{Edge, Id, Relation, Space};
 
 use super::{HOMES, Model, Store, StoredTuple};
 use crate::Pin;
-use crate::case::people::Spellings;
 use crate::reads::{name_of, prefetched};
 
-/// What the changes of a store are for.
-#[derive(Clone, Copy, PartialEq)]
-enum Purpose {
-    Export,
-    Report,
-    /// For a cluster that does not know who the people are.
-    Copy,
-}
-
 impl Pin {
-    /// [`export`](Self::export), with what denies from outside the store: the lock-outs, and the
-    /// memberships through which a block may reach somebody.
+    /// [`export`](Self::export), with what denies from outside the store: the lock-outs, the
+    /// memberships through which a block may reach somebody, and which names are one person's.
+    ///
+    /// A link or a contextual tuple grants without any of these changes. So a store that can have
+    /// blocks is closed until the last.
     pub fn copy_of_store<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = Change> + use<'a> {
         let view = self.index.view();
         let is_bound = move |membership: &Edge| {
@@ -33,9 +24,14 @@ impl Pin {
             self.bound_labels(store).iter().any(|&it| self.stores.label_in(store, Id(it)).can_deny);
         let memberships = can_deny.then(|| view.all_edges(Relation::Groups)).into_iter().flatten();
         let joins = memberships.filter(is_bound).map(|it| self.join(it));
-        let mut export = self.changes_of(store, Purpose::Copy);
+        let may_block = store.labels.iter().any(|id| self.stores.labels[id].can_deny);
+        let id = || store.id.parse().expect("an id is a name");
+        let close = may_block.then(|| Change::CloseStore { store: id() });
+        let open = may_block.then(|| Change::OpenStore { store: id() });
+        let outside = self.lockouts().chain(self.copy_of_people(may_block)).chain(joins);
+        let mut export = self.export(store);
         // The store comes first, so that an import which finds it there already applies nothing.
-        export.next().into_iter().chain(self.lockouts()).chain(joins).chain(export)
+        export.next().into_iter().chain(close).chain(outside).chain(export).chain(open)
     }
 
     /// Whether the changes have an order in which no block is ever lifted. They have none if a
@@ -53,20 +49,19 @@ impl Pin {
     /// A tuple that can deny is there even if no model admits it: an import must stop at it, since
     /// an old model may come back.
     pub fn export<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = Change> + use<'a> {
-        self.changes_of(store, Purpose::Export)
+        self.changes_of(store, false)
     }
 
     /// The same without the tombstones of the groups that the store hides, so it is no copy.
     pub fn report<'a>(&'a self, store: &'a Store) -> impl Iterator<Item = Change> + use<'a> {
-        self.changes_of(store, Purpose::Report)
+        self.changes_of(store, true)
     }
 
     fn changes_of<'a>(
         &'a self,
         store: &'a Store,
-        purpose: Purpose,
+        hides: bool,
     ) -> impl Iterator<Item = Change> + use<'a> {
-        let hides = purpose == Purpose::Report;
         let info = store.info();
         let id = || info.id.parse().expect("an id is a name");
         let name = info.name.clone();
@@ -97,12 +92,10 @@ impl Pin {
         let early = |is_bound: bool| {
             let early = labels().filter(|it| can_deny(it) && bound.contains(it) == is_bound);
             let early = HashSet::from_iter(early);
-            let respelled =
-                (purpose == Purpose::Copy).then(|| self.respelled(store, &early & &subtracted));
             let blockable = blockable.clone();
             let subtracted = subtracted.clone();
             let tuples = self.tuples_with(store, early, hides);
-            tuples.chain(respelled.into_iter().flatten()).filter_map(move |(label, mut tuple)| {
+            tuples.filter_map(move |(label, mut tuple)| {
                 if blockable.contains(&label.0) && !tuple.is_tombstone {
                     // Otherwise it blocks nothing in the copy, and a tombstone would say that it can.
                     subtracted.get(&label.0)?;
@@ -143,51 +136,6 @@ impl Pin {
             .filter(move |&edge| !(hides && store.hides_tuple(view, edge)))
             .map(|edge| (edge.to, self.stored_in(store, edge)))
             .filter(|(_, tuple)| !tuple.is_bound)
-    }
-
-    /// For each tuple of `labels` that names a person, a tombstone under her other spellings.
-    fn respelled<'a>(
-        &'a self,
-        store: &'a Store,
-        labels: HashSet<u32>,
-    ) -> impl Iterator<Item = (Id, StoredTuple)> + use<'a> {
-        let view = self.index.view();
-        Spellings::of_all(view).flat_map(move |person| {
-            let tuples = person.subjects.iter().flat_map(|&it| view.edges(Relation::Objects, it));
-            let blocks = self.strongest(store, tuples.filter(|it| labels.contains(&it.to.0)));
-            let names = if blocks.is_empty() { Default::default() } else { person.names(view) };
-            let users = names.into_iter().filter(|it| !it.contains(':'));
-            users.flat_map(move |name| {
-                let own = view.id(Space::Subject, &name);
-                let is_lacking = move |(edge, block): &(Edge, StoredTuple)| {
-                    let own =
-                        own.map(|from| Edge { from, ..*edge }).filter(|&it| view.contains(it));
-                    own.is_none_or(|it| !self.stored_in(store, it).covers(block))
-                };
-                let lacking = blocks.clone().into_iter().filter(is_lacking);
-                lacking.map(move |(edge, it)| {
-                    (edge.to, StoredTuple { user: format!("user:{name}"), ..it })
-                })
-            })
-        })
-    }
-
-    /// The tombstones of one person's `tuples`, without those that another covers.
-    fn strongest(
-        &self,
-        store: &Store,
-        tuples: impl Iterator<Item = Edge>,
-    ) -> Vec<(Edge, StoredTuple)> {
-        let mut by_place = BTreeMap::<_, Vec<(Edge, StoredTuple)>>::new();
-        for edge in tuples {
-            let block = StoredTuple { is_tombstone: true, ..self.stored_in(store, edge) };
-            let alike = by_place.entry((edge.to, edge.action)).or_default();
-            if !alike.iter().any(|it| it.1.covers(&block)) {
-                alike.retain(|it| !block.covers(&it.1));
-                alike.push((edge, block));
-            }
-        }
-        by_place.into_values().flatten().collect()
     }
 
     /// A tuple names its model only if the newest does not admit it.

@@ -73,6 +73,13 @@ impl Ledger {
             _ if op.stands_alone() && op.store().is_some() && self.is_sweeping_commit() => {
                 Err(Hazard::Sweeping)
             }
+            _ => self.may_restructure(op),
+        };
+        changes.iter().enumerate().find_map(|(change, op)| Some((judge(op).err()?, change)))
+    }
+
+    fn may_restructure(&self, op: &Op<'_>) -> Result<(), Hazard> {
+        match *op {
             Op::CreateStore { id: Some(id), .. } | Op::WriteModel { id: Some(id), .. }
                 if self.is_taken(op, id) =>
             {
@@ -83,6 +90,9 @@ impl Ledger {
                 unless(!allow_same_name && !self.stores.is_free(name), Hazard::NameTaken)
             }
             Op::DeleteStore { store } => self.store(store).map(drop),
+            Op::SetClosed { store, is_closed } => {
+                unless(!self.store(store)?.models.is_empty() && is_closed, Hazard::CannotClose)
+            }
             Op::WriteModel { store, definition, .. } => {
                 self.may_write(self.swept_store(store)?, definition)
             }
@@ -112,8 +122,7 @@ impl Ledger {
                 unless(place.ok_or(Hazard::NoModel)? == 0, Hazard::NewestModel)
             }
             _ => Ok(()),
-        };
-        changes.iter().enumerate().find_map(|(change, op)| Some((judge(op).err()?, change)))
+        }
     }
 
     /// The labels whose tuples must be copied before `plan` can answer.

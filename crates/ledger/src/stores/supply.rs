@@ -28,8 +28,9 @@ impl Stores {
         labels.map(|it| relation_of(&it.name).to_owned()).collect()
     }
 
-    /// Learns from a snapshot's index which labels are supplied.
+    /// Learns from a snapshot's index which labels are supplied, and which stores are closed.
     pub(crate) fn recall_supplied(&mut self, view: View<'_>) {
+        self.recall_closed(view);
         let marked =
             self.labels.keys().copied().filter(|&id| view.contains(Edge::supplied(Id(id))));
         Vec::from_iter(marked).iter().for_each(|id| self.labels[id].is_supplied = true);

@@ -95,8 +95,9 @@ impl Directory {
         let is_a_provider = access.may_provision(other) && !self.is_stated_user(other);
         let covered = also_covered(other).and_then(|it| Name::new(&*it).ok());
         // No wildcard reaches the subject `user:ana`, so it has only what it holds.
-        let is_idle =
-            covered.is_some() && !access.holds_anything(other) && !access.is_deactivated(other);
+        let is_idle = covered.is_some()
+            && !access.has_anything_to_move(other)
+            && !access.is_deactivated(other);
         !is_a_provider
             && !is_idle
             && !self.is_administrators_group(kind, other, access)
@@ -172,7 +173,9 @@ impl Directory {
         let mut successions = self.successions(kind, names, access)?;
         successions.retain(|[old, new]| {
             old != new
-                && (also_covered(old).is_none() || access.holds_anything(old) || old == names[0])
+                && (also_covered(old).is_none()
+                    || access.has_anything_to_move(old)
+                    || old == names[0])
         });
         if successions.len() > MAX_AT_ONCE {
             return Err(Error::TooMany);
@@ -255,6 +258,12 @@ impl Directory {
 
     /// The first of an administrator's `changes` that would use a spelling which no removal reaches.
     pub fn objection(&self, changes: &[Op<'_>], ledger: &Ledger) -> Option<Objection> {
+        if let [Op::AddPeople { users }] = changes {
+            let mut users = users.iter().copied().flat_map(Name::new);
+            let are_people =
+                users.all(|it| ledger.is_person(&it) || self.is_one_person(&it, self, ledger));
+            return (!are_people).then_some(Objection { hazard: Hazard::NotOnePerson, change: 0 });
+        }
         if !self.is_in_use() && self.all(Kind::Group).is_empty() {
             return None;
         }

@@ -153,7 +153,7 @@ fn check_changes(mut lines: impl Iterator<Item = Result<Line>>, is_export: bool)
 /// A change that takes access away, or ends a lock-out, must be judged over a whole request.
 fn may_import(change: &Change, is_export: bool) -> Result<()> {
     match change {
-        Change::Suspend { .. } if is_export => Ok(()),
+        Change::Suspend { .. } | Change::AddPeople { .. } if is_export => Ok(()),
         Change::Grant { .. }
         | Change::Join { .. }
         | Change::SetParent { .. }
@@ -162,6 +162,8 @@ fn may_import(change: &Change, is_export: bool) -> Result<()> {
         | Change::WriteModel { .. }
         | Change::WriteTuple { .. }
         | Change::Supply { .. }
+        | Change::CloseStore { .. }
+        | Change::OpenStore { .. }
         | Change::BindGroups { relation: Some(_), .. } => Ok(()),
         _ => bail!("an import only adds; make this change with `inforce apply`, which verifies it"),
     }

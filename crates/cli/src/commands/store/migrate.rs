@@ -5,7 +5,8 @@
 //! undo it. A deletion can also make later pages pass over other tuples, so after one the whole
 //! history is searched for those.
 //!
-//! Only then are tuples written, and those that can deny first. So half a copy lifts no block.
+//! Only then are tuples written, and those that can deny first. The store is closed until the last,
+//! since a contextual tuple grants without any. So half a copy lifts no block.
 
 mod source;
 mod spool;
@@ -184,6 +185,7 @@ fn describe(Tally { models, tuples, changes, left_out }: Tally) -> String {
 
 impl Migration {
     async fn copy(&mut self) -> Result<()> {
+        self.send(vec![Change::CloseStore { store: self.store.clone() }]).await?;
         self.copy_models().await?;
         let mut spool = self.read_all().await?;
         // After the tuples, so that the models which admit them are among these.
@@ -205,7 +207,8 @@ impl Migration {
                 self.copy_tuple(key).await?;
             }
         }
-        self.catch_up().await
+        self.catch_up().await?;
+        self.send(vec![Change::OpenStore { store: self.store.clone() }]).await
     }
 
     async fn read_all(&mut self) -> Result<Spool> {
@@ -350,6 +353,13 @@ impl Migration {
         // A context that fits no model is for the cluster to refuse, since the tuple may be a block.
         let fitting = admitting.clone().find(|(_, plan)| fits(plan));
         let Some((model, _)) = fitting.or_else(|| admitting.next()) else {
+            // OpenFGA 1.8 reads some tuples whose condition does not fit their kind of user.
+            ensure!(
+                !self.traits(&key)?.can_deny,
+                "the tuple {:?} can deny, but no model admits it with its condition, or without one; \
+                 write it again as the model demands, or delete it",
+                names(&key).join(" ")
+            );
             return Ok(false);
         };
         // The copy follows the source, whatever that has done to a condition.

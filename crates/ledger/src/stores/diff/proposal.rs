@@ -75,7 +75,7 @@ impl<'a> Proposal<'a> {
             supplied_links: !this.supplied.is_empty(),
             hidden_groups: store.narrow_prefix().is_some(),
         };
-        this.fill(record, [plan::store_entry(record, Some(number), uses)]);
+        this.fill(record, [plan::store_entry(record, Some(number), uses, false)]);
         this
     }
 

@@ -34,7 +34,8 @@ pub(super) struct Graph<'a> {
 impl<'a> Graph<'a> {
     pub(super) fn new(pin: &'a Pin, scope: Scope<'_>) -> Result<Self, Unanswerable> {
         let store = pin.store(scope.store)?;
-        let model = store.model(scope.model).ok_or(Unanswerable::NoModel)?;
+        let model =
+            store.model(scope.model).filter(|_| !store.is_closed).ok_or(Unanswerable::NoModel)?;
         Overlay::new(&pin.index.view(), scope).map_err(unanswerable)?;
         let plan = model.plan();
         let labels = plan.labels.iter().zip(model.label_ids());

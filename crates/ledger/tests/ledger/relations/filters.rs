@@ -306,8 +306,7 @@ fn a_plan_of_grants_copies_no_more_ids_than_it_may_have() {
 }
 
 #[test]
-#[should_panic(expected = "half a copy lifts the block")]
-fn known_issue_half_a_copy_lifts_a_block_on_access_that_comes_from_a_link() {
+fn half_a_copy_lifts_no_block_on_access_that_comes_from_a_link() {
     let mut node = Node::new();
     let model =
         ["chart#author: [user]", "chart#blocked: [user]", "chart#can_read: author but blocked"];
@@ -321,8 +320,12 @@ fn known_issue_half_a_copy_lifts_a_block_on_access_that_comes_from_a_link() {
     let mut copy = Node { ledger: inforce_ledger::Ledger::new().unwrap(), now_ms: 0, sweeps: 0 };
     let answers = Vec::from_iter(pin.copy_of_store(pin.store("s").unwrap()).map(|line| {
         copy.send(json!([line])).unwrap();
+        copy.restart();
+        let lists = copy.ledger.pin().lister(Scope::new("s"), &|| false).is_ok();
+        assert_eq!(lists, opens(&copy).is_ok());
         opens(&copy)
     }));
+    assert_eq!(copy.send(json!([{"op": "close_store", "store": "s"}])), Err(Hazard::CannotClose));
     assert_eq!(answers.last(), Some(&Ok(false)));
     assert!(!answers.contains(&Ok(true)), "half a copy lifts the block: {answers:?}");
 }

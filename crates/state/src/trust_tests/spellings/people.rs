@@ -273,7 +273,24 @@ fn a_copy_denies_the_spellings_that_its_source_denies() {
         copy.sweep();
     }
     assert_eq!(["ana", "bo", "cy", "di"].map(|it| copy.reads(it)), [false, false, false, true]);
-    assert_eq!(["Eve", "Flo"].map(|it| copy.reads(it)), [false; 2], "no fact mentions these");
+    let unmentioned = ["Eve", "Flo", "aNA", "bO", "cY"];
+    assert_eq!(unmentioned.map(|it| copy.reads(it)), [false; 5]);
+    copy.hire(json!({"userName": "Ana"}));
+}
+
+#[test]
+fn no_copy_makes_one_person_of_a_user_and_a_group() {
+    let mut node = Node::new();
+    node.given([join("bo", "icu")]);
+    node.appoint_provider("entra");
+    for (user, is_refused) in [("ICU", true), ("ENTRA", true), ("a/b", true), ("Bo", false)] {
+        let change = Change::AddPeople { users: vec![user.parse().unwrap()] };
+        let request = WriteRequest::new(vec![change]);
+        let entry = command::write(&Actor::root(), &request, InForceStamp::default());
+        assert_eq!(node.run::<Reply>(&entry) != APPLIED, is_refused, "{user}");
+        node.restart();
+        assert_eq!(node.state.ledger.is_person(user), !is_refused, "{user}");
+    }
 }
 
 #[test]
@@ -441,13 +458,14 @@ fn a_copy_keeps_the_longer_of_a_persons_blocks() {
         copy.given([json!(line)]);
         copy.sweep();
     }
+    // The brief block ends.
+    copy.given([delete("user:Ana", "blocked", "chart:17")]);
     assert_eq!(copy.state.ledger.next_expiry(), None);
     assert_eq!(["Ana", "ana", "ANA"].map(|it| copy.reads(it)), [false; 3]);
 }
 
 #[test]
-#[should_panic(expected = "the rename lifted her block")]
-fn known_issue_a_rename_sheds_the_tombstone_of_a_typed_spelling() {
+fn a_rename_moves_the_tombstone_of_a_typed_spelling() {
     let mut node = Node::with_charts();
     let ana = node.hire(json!({"userName": "ana"}));
     node.given([write("group:b#member", "blocked", "chart:17"), join("user:ana", "group/b")]);
@@ -470,4 +488,107 @@ fn known_issue_a_removal_from_a_group_that_rows_could_block_leaves_a_tombstone()
     let question = Tuple::parse("user:ana", "reader", "chart:17").unwrap();
     let reads = node.state.ledger.pin().relates(scope, question, &mut ()).unwrap();
     assert!(reads, "a later block reaches her");
+}
+
+#[test]
+fn a_removal_from_a_group_in_a_team_leaves_a_tombstone_only_if_the_team_is_blocked() {
+    for is_blocked in [false, true] {
+        let [store, mut model, binding, open] = charts();
+        let types = model["definition"]["type_definitions"].as_array_mut().unwrap();
+        types.push(types[1].clone());
+        types[3]["type"] = json!("team");
+        let teams = json!({"type": "team", "relation": "member"});
+        for (nth, relation) in [(2, "blocked"), (3, "member")] {
+            let kinds = &mut types[nth]["metadata"]["relations"][relation];
+            kinds["directly_related_user_types"].as_array_mut().unwrap().push(teams.clone());
+        }
+        let mut node = Node::new();
+        [store, model, binding, open].into_iter().for_each(|it| node.given([it]));
+        node.sweep();
+        let nurses = group("nurses", &node.hire(json!({"userName": "ana"})));
+        assert!(node.provision(&nurses));
+        let team = if is_blocked { "team:wing#member" } else { "team:other#member" };
+        node.given([
+            write("group:nurses#member", "member", "team:ward"),
+            write("team:ward#member", "member", "team:wing"),
+            write(team, "blocked", "chart:17"),
+        ]);
+        assert!(node.provision(&emptying(&nurses)));
+        assert_eq!(node.reads("ana"), !is_blocked);
+        node.given([write("group:nurses#member", "blocked", "chart:17")]);
+        assert_eq!(node.reads("ana"), !is_blocked);
+    }
+}
+
+/// Whether a row that blocks the agency lets in somebody who joins it after two renames.
+fn a_newcomer_escapes_the_old_name(mut node: Node) -> bool {
+    let [ana, bo] = ["ana", "bo"].map(|it| node.hire(json!({"userName": it})));
+    let agency = group("agency", &ana);
+    node.given([json!({"op": "supply", "store": "s", "relation": "chart#blocked"})]);
+    let members = json!([{"value": id_of(&bo).to_string()}]);
+    for operation in [
+        agency.clone(),
+        revision_of_group(&agency, json!({"displayName": "firm"})),
+        revision_of_group(&agency, json!({"displayName": "company"})),
+        revision_of_group(&agency, json!({"displayName": "company", "members": members})),
+    ] {
+        assert!(node.provision(&operation));
+    }
+    node.given([write("group:agency#member", "open", "chart:18")]);
+    let links =
+        json!({"links": {"chart:17#blocked": ["group:agency#member"], "chart:18#blocked": []}});
+    let given: Given = links.to_string().parse().unwrap();
+    let scope = Scope { given: Some(&given), ..Scope::new("s") };
+    let reads = |chart| {
+        let question = Tuple::parse("user:bo", "reader", chart).unwrap();
+        node.state.ledger.pin().relates(scope, question, &mut ()).unwrap()
+    };
+    assert!(!reads("chart:18"), "the old name grants nothing");
+    reads("chart:17")
+}
+
+#[test]
+fn a_row_that_blocks_a_groups_old_name_blocks_its_new_members() {
+    assert!(!a_newcomer_escapes_the_old_name(Node::with_charts()));
+}
+
+#[test]
+#[should_panic(expected = "the row lets the newcomer in")]
+fn known_issue_an_old_name_blocks_no_new_member_if_groups_cannot_nest() {
+    let [store, mut model, binding, open] = charts();
+    let member = &mut model["definition"]["type_definitions"][1]["metadata"]["relations"]["member"];
+    member["directly_related_user_types"] = json!([{"type": "user"}]);
+    let mut node = Node::new();
+    [store, model, binding, open].into_iter().for_each(|it| node.given([it]));
+    node.sweep();
+    assert!(!a_newcomer_escapes_the_old_name(node), "the row lets the newcomer in");
+}
+
+#[test]
+fn a_rename_lifts_no_block_that_a_patient_has_put_on_others() {
+    for new_name in ["pat.jones", "Pat"] {
+        let [store, mut model, _, open] = charts();
+        let types = &mut model["definition"]["type_definitions"];
+        let users = json!({"directly_related_user_types": [{"type": "user"}]});
+        for (nth, relation) in [(0, "blocked"), (2, "patient")] {
+            types[nth]["relations"][relation] = json!({"this": {}});
+            types[nth]["metadata"]["relations"][relation] = users.clone();
+        }
+        types[2]["relations"]["reader"]["difference"]["subtract"] = json!({"tupleToUserset":
+            {"tupleset": {"relation": "patient"}, "computedUserset": {"relation": "blocked"}}});
+        let supply = json!({"op": "supply", "store": "s", "relation": "chart#patient"});
+        let block = write("user:eva", "blocked", "user:pat");
+        let mut node = Node::new();
+        [store, model, supply, open, block].into_iter().for_each(|it| node.given([it]));
+        let pat = node.hire(json!({"userName": "pat"}));
+        assert!(node.provision(&revision(&pat, json!({"userName": new_name}))));
+        let links = json!({"links": {"chart:17#patient": ["user:pat"]}});
+        let given: Given = links.to_string().parse().unwrap();
+        let scope = Scope { given: Some(&given), ..Scope::new("s") };
+        let reads = |user| {
+            let question = Tuple::parse(user, "reader", "chart:17").unwrap();
+            node.state.ledger.pin().relates(scope, question, &mut ()).unwrap()
+        };
+        assert_eq!(["user:eva", "user:bo"].map(reads), [false, true], "{new_name}");
+    }
 }
