@@ -1,6 +1,6 @@
 # A distant site refuses checks when all its relays fall silent
 
-State: mended.
+State: open in part. It is mended up to a round trip of 300 ms.
 
 **How it showed.** Independent testing of `a1a4c50e` froze both relays of a site at 150 ms. Its servers reached every node, so promise 16 allows no refusal. At `3a806dc3`, on 3 busy cores, 13 checks were still refused, from 1.01 to 1.25 s after the fault. A second scene refused 1 check of 47.
 
@@ -10,4 +10,7 @@ State: mended.
 
 **Test.** `a_distant_site_refuses_nothing_when_all_its_relays_fall_silent`, in the protocol's `failures/sites.rs`, up to 300 ms and with both kinds of relay.
 
-**Cost.** One link and one probe a second for each cache of a site, spread over the nodes. Where no clock is trusted, a check can still wait 100 ms and about three round trips, which by arithmetic is the whole grace period at about 290 ms.
+**Cost.** One link and one probe a second for each cache of a site, spread over the nodes.
+
+**What remains.** A relay that trusts no clock takes a round trip over each answer, so its silence shows only after that. In the second scene, nothing was refused at 300 ms, and 1 check of 18 at 450 ms.
+The test is `known_issue_a_very_distant_site_without_clocks_refuses_when_its_relays_fall_silent`.

@@ -10,4 +10,4 @@ State: mended.
 
 **Test.** `a_site_of_any_size_refuses_nothing_when_its_relays_lose_the_nodes` and the two after it, in the protocol's `failures/sites.rs`. `large_sites_neither_stampede_the_nodes_nor_refuse_while_those_serve`, in `scale.rs`, holds both at once.
 
-**What remains** takes two faults. If a cache's node fails from about 10 s before its relays do until 3 s after, in a site of 200, the cache awaits its turn as before.
+[What remains](lifeline_fails_with_the_relays.md) takes two faults.

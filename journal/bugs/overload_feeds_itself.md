@@ -63,3 +63,16 @@ The drafts below are single runs with 2,400 caches on 8 cores of a shared machin
 
 **Test.** `the_leases_of_a_crowd_outlast_a_stall_of_two_rounds`, in the protocol's `pacing.rs`.
 Its first draft started the caches behind the bottleneck, and they lapsed for over 1 s before any stall. That is still open.
+
+## One request at a time
+
+In the test that is expected to fail, a relay's queue is 1.5 s long after 110 ms, and 9.7 s after 3 s. [An attempt](../attempts/one-request-at-a-time.patch) had a near cache ask a relay again only once that has answered. It also stays at its home, and drops its spares, while every relay is slow.
+
+| draft | the queue after 110 ms | after 3 s | the longest lapse in 5 s |
+| --- | --- | --- | --- |
+| none | 1.5 s | 9.7 s | 4.4 s |
+| one request at a time | 0.8 s | 3.9 s | 3.3 s |
+| and no move to a relay that is as slow | 0.8 s | 1.2 s, and falling | 2.5 s |
+
+The queue stops growing, but checks are still refused, so it was not kept. Every cache follows all three relays before its first late answer shows that they are only busy, and each relay then sends it ranges too.
+So we think that the cure lies at the relay, which could take no new followers while most reports of its own are overdue. That was not tried.

@@ -207,16 +207,19 @@ fn a_stall_in_the_midst_of_the_largest_range_makes_no_check_wait_for_the_rest() 
 
 #[test]
 fn a_cache_that_falls_silent_amid_a_range_costs_no_more_than_its_fixed_lease() {
-    for phase in 0..10 {
+    for phase in 0..20 {
         let mut world = World::new(3);
-        (0..3).for_each(|_| _ = world.add_cache(fixed(ms(1_000)), &[]));
+        // Alone at its relay, it is the last to be told what is due.
+        let site = world.add_site(2, ms(1));
+        world.add_cache(fixed(ms(1_000)), &site);
+        (0..2).for_each(|_| _ = world.add_cache(fixed(ms(1_000)), &[]));
         world.settle();
-        world.run(ms(11 * phase));
+        world.run(ms(7 * phase));
         world.caches[0].apply_takes = ms(5);
         world.commit(ONE);
         world.run(ms(1));
         world.freeze([At::Cache(0)]);
         let wait = world.keep_writing(ms(1), ms(200));
-        assert!(wait <= ms(1_000) + PROMPT, "{wait:?} in phase {phase}");
+        assert!(wait <= ms(1_001) + PROMPT, "{wait:?} in phase {phase}");
     }
 }

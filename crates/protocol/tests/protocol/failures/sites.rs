@@ -1,8 +1,8 @@
 //! What the failure of all its relays, or of its line, costs a site and those who wait for it.
 
-use inforce_protocol::{DEFAULT_LONGEST_LEASE, FromRelay, GRACE_PERIOD, Standing};
+use inforce_protocol::{DEFAULT_LONGEST_LEASE, FromRelay, GRACE_PERIOD, Round, Standing};
 
-use crate::world::{At, Message, ONE, World, ms};
+use crate::world::{At, Message, ONE, World, ms, node};
 
 /// A site of 2 relays and 2 caches, at this round trip from the nodes.
 fn site_at(round_trip_ms: u64, trusts_clock: bool) -> (World, Vec<usize>) {
@@ -72,6 +72,48 @@ fn a_large_site_replaces_its_links_to_a_dead_node_before_it_needs_them() {
     world.run(ms(3_000));
     let lapse = world.longest_lapse(0..100);
     assert!(lapse < ms(160), "{lapse:?}");
+}
+
+/// Freezes the node to which the first cache has its one link.
+fn freeze_its_node(world: &mut World) {
+    let lifeline = world.caches[0].replica.lifeline();
+    world.freeze_machine((0..3).find(|&number| Some(node(number)) == lifeline).unwrap());
+}
+
+/// Relays that trust no clock freeze just after a grant, as a check begins that needs a confirmation.
+fn confirm_beside_frozen_relays(round_trip_ms: u64) {
+    let (mut world, site) = site_at(round_trip_ms, false);
+    let deadline = world.caches[0].deadline;
+    while world.caches[0].deadline == deadline {
+        world.run(ms(1));
+    }
+    world.freeze(site.into_iter().map(At::Relay));
+    let round = Round { number: 1, nonce: 1 };
+    world.tell_cache(0, |replica, now| replica.begin_round(now, round, true));
+    world.run(GRACE_PERIOD);
+    assert_eq!(world.caches[0].confirmed, 1, "checks outwait the grace period");
+}
+
+#[test]
+fn a_node_confirms_the_round_that_a_distant_sites_relays_leave_unanswered() {
+    confirm_beside_frozen_relays(300);
+}
+
+#[test]
+#[should_panic(expected = "checks outwait the grace period")]
+fn known_issue_a_very_distant_site_without_clocks_refuses_when_its_relays_fall_silent() {
+    confirm_beside_frozen_relays(500);
+}
+
+#[test]
+#[should_panic(expected = "it awaits its turn to dial")]
+fn known_issue_a_large_site_refuses_if_a_node_fails_as_its_relays_are_cut_off() {
+    let (mut world, _) = site_of(100, 20, true);
+    freeze_its_node(&mut world);
+    cut_relays_from_nodes(&mut world);
+    world.run(ms(3_000));
+    let lapse = world.longest_lapse(0..100);
+    assert!(lapse < GRACE_PERIOD, "it awaits its turn to dial: {lapse:?}");
 }
 
 #[test]
