@@ -55,3 +55,78 @@ All have 3 nodes and steady clocks. Seeds from 6 on also compare links and plans
 
 The developers ran 57 scripts from the independent testing of 0.2, on shared cores, and all passed. Two first set no scene: one had a static binary, which it cannot pause, and one the wrong `nginx`.
 Five that need idle cores did not run. At 3a806dc3, three of those failed, as [the distant site](../bugs/distant_site_refuses_without_relays.md) and [the restarted agent](../bugs/restarted_agent_shuns_the_nodes.md) record. The checker has not run since 3a806dc3.
+
+## The second check, on 58df7cbf
+
+An independent tester of the core made these runs, and found no lost change and no stale or wrong answer. All shared 6 cores, on a machine with a load of 80 to 140.
+
+### The record checker
+
+It is the one above, unchanged, with holds (h) and scopes (s).
+
+| scenario | nodes | clock | seed | extras | result |
+| --- | --- | --- | --- | --- | --- |
+| staged-faults | 3 | steady | 1001 | hs | pass |
+| staged-faults | 5 | auto | 1002 |  | **Expiry**, once: a tie. A staged tuple committed in the very millisecond of its expiry, which the checker takes for a removal |
+| mixed | 3 | auto | 1003 |  | pass |
+| mixed | 5 | steady | 1004 | hs | **Closed**, once: an application read its revocation 0.2 s after another server's did, and so had only 36 ms before the reply. The receipt said `unverified`, with 2 unconfirmed. Not traced: the agent or the client may have stalled |
+| no-leader | 3 | auto | 1005 |  | pass |
+| staged-blackouts | 3 | steady | 1006 | hs | pass |
+| power-cut | 5 | auto | 1007 | s | pass |
+| amnesia | 5 | steady | 1008 |  | pass |
+| site-nodes | 5 | steady | 1009 |  | pass |
+| sites | 3 | auto | 1010 | s | pass |
+| chaos | 3 | steady | 1011 | s | pass |
+| roster | 5 | auto | 1012 |  | pass |
+| snapshots | 5 | steady | 1013 | s | pass |
+| staged | 3 | auto | 1014 |  | **Expiry**, once: the same tie, for a grant |
+| site-chaos | 5 | steady | 1015 | s | pass |
+| burst | 3 | steady | 1016 |  | pass |
+| offboard | 3 | steady | 1017 |  | pass |
+| mass-expiry | 3 | auto | 1018 |  | pass |
+| overdue | 5 | steady | 1019 |  | pass |
+| relays | 3 | steady | 1020 | s | pass |
+| waves | 3 | auto | 1021 | s | pass |
+| flapping | 5 | steady | 1022 |  | pass |
+| replay | 3 | steady | 1023 |  | pass |
+| limping | 5 | steady | 1024 |  | pass |
+| site-returns | 3 | steady | 1025 | s | pass |
+| frozen | 5 | auto | 1026 |  | pass |
+| large | 3 | steady | 1027 |  | pass |
+| amnesia | 3 | auto | 1028 |  | pass |
+
+### Staged requests, against a twin
+
+Staged and small requests by root, an administrator and an owner run beside models, bindings, expiries, dismissals, retries and frequent snapshots. Scoped servers and their relay restart in every run.
+Each answer is compared with a second cluster that gets the same requests one by one. With SCIM there is no second cluster: servers and nodes are compared with each other.
+A power cut shuts down the member's own ext4 image without flushing, so unsynced writes are lost. "All" picks among kills, stops, freezes, cuts, power cuts, I/O errors, and empty, old or full disks, and from seed 6 corrupt files.
+
+| seed | nodes | clock | faults of nodes | extras | result |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 3 | steady | all | | no verdict: the harness misread the trail's effects |
+| 2 | 3 | steady | none | | no verdict: it took a deleted store's sweep for an expiry |
+| 3 | 3 | steady | all | backups | no verdict: the same |
+| 4 | 5 | auto | all | SCIM, backups | **4 replays differed**: the archive had a gap under a tiny `--snapshot-every`, which `restore` reported. 200,093 decisions agreed |
+| 5 | 3 | steady | none | | **final state differed**: the harness compared stores' ids, so that comparison is void. 346,674 decisions agreed |
+| 6 | 3 | steady | all | | **the same**. 440,874 decisions agreed |
+| 7 | 3 | auto | kills, power cuts | 4 replays | pass: 215,315 decisions |
+| 8 | 3 | steady | 20 kills | SCIM | pass: 460,547 |
+| 9 | 5 | steady | power cuts of all nodes; corrupt, empty and hung disks | | pass: 385,616 |
+| 10 | 3 | steady | 19 power cuts of all nodes | SCIM, 4 replays | pass: 225,987 |
+| 11 | 3 | auto | corrupt and old disks, I/O errors | SCIM | pass: 424,348 |
+
+### Lines, deposed leaders and keys
+
+The script `mesh` stalls single lines, splits the nodes, fails relays and changes the roster. It judges staleness and recovery, and not refusals. None of its 717,874 answers was stale, torn or went back.
+In seeds 1 to 4 it ignored `waiting_for`, and so abandoned roster commands halfway. That can leave nodes off the roster, and a roster of 2 refuses further removals. It is the likely cause of the bold results, but their logs were not kept.
+
+| script | nodes | clock | servers | result |
+| --- | --- | --- | --- | --- |
+| mesh 1 | 3 | steady | 40 in a site | **a roster command did not finish, and 1 node was not ready** |
+| mesh 2 | 5 | steady | 4 | **a roster command did not finish, and 3 nodes were not ready** |
+| mesh 3 | 3 | auto | 4 | pass |
+| mesh 4 | 5 | auto | 38 in a site | **1 node was not ready** |
+| mesh 5 | 5 | steady | 4 | pass, with that error mended |
+| mesh 6 | 3 | steady | 4 | pass, likewise |
+| deposed | 3 | auto | 0 | 304 questions to 8 deposed leaders, of which 16 were malformed, and 8 later pages of long lists. **8 searches of the trail were flagged**, apparently by too loose a pattern: the one that was compared, at 321, came after the grant, at 318 or before. Nothing else was stale |
+| keys | 3 | steady | 0 | pass: 11,603 retries across 19 kills, some with emptied disks |
