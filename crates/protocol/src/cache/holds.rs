@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 
 use super::Effect;
+use super::partials::Partials;
 use crate::bulletin::Bulletin;
 use crate::holding::{Held, Unusable};
 use crate::time::usable;
 use crate::{
-    Blame, Grant, HoldCount, HoldTally, Incarnation, LogPrefix, Moment, Origin, RelayId,
+    Blame, ClockTrust, Grant, Head, HoldCount, HoldTally, Incarnation, Moment, Origin, RelayId,
     TALLIES_KEPT_FOR, ToRelay,
 };
 
@@ -36,6 +37,8 @@ pub(super) struct Holds {
     /// Since when its requests have said that it has holds.
     declared_at: Option<Moment>,
     unusable: Unusable,
+    /// The partial leases that cover holds (T12).
+    partials: Partials,
     pub(super) covered_until: Moment,
     tallies: Bulletin<Blame, HoldCount>,
     /// The version of those that each link has carried.
@@ -51,6 +54,7 @@ impl Holds {
             origin,
             declared_at: None,
             unusable: Unusable::default(),
+            partials: Partials::default(),
             covered_until: Moment::ZERO,
             tallies: Bulletin::default(),
             told: Vec::new(),
@@ -66,25 +70,31 @@ impl Holds {
         if has_holds != self.is_declared() {
             self.declared_at = has_holds.then_some(now);
             self.unusable = Unusable::default();
+            self.partials = Partials::default();
             self.covered_until = Moment::ZERO;
         }
     }
 
     /// L1: an earlier declaration's cover does not count, since the relay may have struck the cache off.
     #[inline]
-    pub(super) fn receive(&mut self, now: Moment, sent: Moment, grant: &Grant) {
-        if let Some(lease) = grant.lease.filter(|_| grant.covers_holds)
-            && self.declared_at.is_some_and(|at| at < sent)
-        {
-            self.unusable.add(now, Held { lease, sent, round: grant.id.round.number });
+    pub(super) fn receive(&mut self, now: Moment, relay: RelayId, sent: Moment, grant: &Grant) {
+        if grant.covers_holds && self.declared_at.is_some_and(|at| at < sent) {
+            if let Some(lease) = grant.lease {
+                self.unusable.add(now, Held { lease, sent, round: grant.id.round.number });
+            } else if let RelayId::Node(node) = relay {
+                self.partials.receive(now, node, sent, grant, true);
+            }
         }
     }
 
     #[inline]
-    pub(super) fn note_log(&mut self, history: &LogPrefix) {
+    pub(super) fn note_log(&mut self, head: &Head) {
         if self.is_declared() {
-            for Held { lease, sent, .. } in self.unusable.take_usable(history) {
+            for Held { lease, sent, .. } in self.unusable.take_usable(&head.history) {
                 self.covered_until = self.covered_until.max(sent + usable(lease.length));
+            }
+            if let Some((cover, _)) = self.partials.count(head, ClockTrust::Steady) {
+                self.covered_until = self.covered_until.max(cover.until);
             }
         }
     }

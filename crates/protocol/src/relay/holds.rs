@@ -41,16 +41,17 @@ pub(super) struct Holders {
 }
 
 impl Holders {
-    /// Takes a request from a cache of the relay's history that may have holds.
+    /// Takes a request from a cache of the relay's history that may have holds. A relay that `is_alone`
+    /// also covers those of caches that do not follow it (T12).
     #[inline]
-    pub(super) fn hear(&mut self, now: Moment, request: &CacheRequest) {
+    pub(super) fn hear(&mut self, now: Moment, request: &CacheRequest, is_alone: bool) {
         if request.health.has_holds || !self.holders.is_empty() {
-            self.hear_holder(now, request);
+            self.hear_holder(now, request, is_alone || request.follow.is_some());
         }
     }
 
-    fn hear_holder(&mut self, now: Moment, request: &CacheRequest) {
-        let CacheRequest { incarnation, id, applied, follow, health, .. } = *request;
+    fn hear_holder(&mut self, now: Moment, request: &CacheRequest, needs_cover: bool) {
+        let CacheRequest { incarnation, id, applied, health, .. } = *request;
         let until = now + HOLDS_END_WITHIN;
         match self.holders.get_mut(&incarnation) {
             Some(holder) if id < holder.request => {}
@@ -59,14 +60,14 @@ impl Holders {
                 holder.applied = applied.position;
                 if !health.has_holds {
                     holder.until = Moment::ZERO;
-                } else if follow.is_some() {
+                } else if needs_cover {
                     holder.until = holder.until.max(until);
                 }
                 if self.is_any_behind || !health.has_holds {
                     self.review_at = Moment::ZERO;
                 }
             }
-            None if health.has_holds && follow.is_some() => {
+            None if health.has_holds && needs_cover => {
                 let holder = Holder { request: id, applied: applied.position, round: None, until };
                 self.holders.insert(incarnation, holder);
                 self.review_at = Moment::ZERO;

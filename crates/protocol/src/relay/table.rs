@@ -183,7 +183,7 @@ impl Table {
             link.ask(now, request);
             self.caches.hear(now, row, request, follow.is_some() && !request.health.is_spare);
             if link.may_hold && origin == self.history.origin() {
-                self.holders.hear(now, request);
+                self.holders.hear(now, request, self.news.backing.is_partial);
             }
         }
     }

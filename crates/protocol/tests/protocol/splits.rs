@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use inforce_protocol::cache::Settings;
-use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, Round};
+use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, HOLDS_CURRENT_FOR, Round};
 
 use crate::world::{At, Message, ONE, World, fixed, ms, roster};
 
@@ -118,23 +118,41 @@ fn only_the_nodes_of_the_roster_count() {
     assert_eq!(world.check(0), None);
 }
 
-#[test]
-#[should_panic(expected = "no hold is covered")]
-fn known_issue_a_split_ends_every_hold() {
-    let mut world = World::new(3);
-    world.add_cache(Settings::default(), &[]);
+fn one_holder(nodes: usize, trusts_clock: bool, settings: Settings) -> World {
+    let mut world = World::with(nodes, trusts_clock, DEFAULT_LONGEST_LEASE);
+    world.add_cache(settings, &[]);
     world.caches[0].may_hold = true;
     world.settle();
-    let is_covered = |world: &mut World| {
-        world.tell_cache(0, |replica, now| replica.declare_holds(now, true));
-        for _ in 0..200 {
-            world.tell_cache(0, |replica, _| replica.hurry());
-            world.run(ms(15));
+    world.tell_cache(0, |replica, now| replica.declare_holds(now, true));
+    world.run(ms(1_000));
+    world
+}
+
+/// Whether the cache can say throughout the next `span` that its holds stand.
+fn holds_stand_for(world: &mut World, span: Duration) -> bool {
+    (0..span.as_millis() / 10).all(|_| {
+        world.run(ms(10));
+        world.now < world.caches[0].replica.holds_covered_until() + HOLDS_CURRENT_FOR
+    })
+}
+
+#[test]
+fn holds_stand_through_a_split_and_its_end() {
+    for (nodes, trusts_clock) in [(3, true), (3, false), (5, true), (5, false)] {
+        for settings in [Settings::default(), fixed(ms(500))] {
+            let mut world = one_holder(nodes, trusts_clock, settings);
+            split(&mut world, |_, _, _| false);
+            assert!(holds_stand_for(&mut world, ms(3_000)), "{nodes} nodes, {trusts_clock}");
+            world.release();
+            assert!(holds_stand_for(&mut world, ms(3_000)), "{nodes} nodes, {trusts_clock}");
         }
-        assert!(world.check(0).is_some());
-        world.caches[0].replica.holds_covered_until() > world.now
-    };
-    assert!(is_covered(&mut world));
-    split(&mut world, |_, _, _| false);
-    assert!(is_covered(&mut world), "no hold is covered");
+    }
+}
+
+#[test]
+fn a_minority_of_split_nodes_covers_no_hold() {
+    let mut world = one_holder(3, true, Settings::default());
+    split(&mut world, |from, to, _| to == At::Cache(0) && machine(2, from).is_some());
+    world.run(ms(1_500));
+    assert!(!holds_stand_for(&mut world, ms(10)));
 }

@@ -204,12 +204,12 @@ impl Table {
         let next_turn = if asked.is_renewal() { next_turn } else { Duration::ZERO };
         let lease = Lease { floor: self.history.mark_from(floor), length };
         let reply = Grant { added, ..self.reply(now, last, asked.id, asked.arrived) };
-        if backing.is_partial {
-            return Grant { partial: Some(lease), next_turn, ..reply };
-        }
         let round = if is_timed { backing.timed_round } else { backing.round };
         let covers_holds = asked.health.has_holds
             && self.holders.cover(&last.incarnation, round, now.raw + length);
+        if backing.is_partial {
+            return Grant { partial: Some(lease), covers_holds, next_turn, ..reply };
+        }
         Grant { lease: Some(lease), covers_holds, next_turn, ..reply }
     }
 
