@@ -34,7 +34,7 @@ use crate::reads::{STRIDE, prefetched};
 use crate::request::Heading;
 use crate::size::bytes_of_name;
 use crate::sorted_map::SortedMap;
-use crate::{Error, Ledger, Outcome};
+use crate::{Edition, Error, Ledger, Outcome};
 
 /// The edges or the names that one piece writes, or one sweep drops: a millisecond or two.
 const PIECE: usize = 2_000;
@@ -124,6 +124,16 @@ impl Ledger {
 
     pub(crate) fn is_sweeping_commit(&self) -> bool {
         self.stage.as_ref().is_some_and(|it| it.phase == Phase::Committed)
+    }
+
+    /// Whether a commit may have changed tuples that their labels do not count yet.
+    pub(crate) fn is_sweeping_tuples(&self) -> bool {
+        let has_tuples = |stage: &Stage| {
+            let first = stage.steps.onward(Edge::link(Relation::Objects, Id(0), Id(0))).next();
+            first.is_some_and(|(edge, _)| edge.relation <= Relation::Departures)
+        };
+        self.is_sweeping_commit()
+            && (self.edition() < Edition::Third || self.stage.as_ref().is_some_and(has_tuples))
     }
 
     pub(crate) fn piece_len(&self) -> usize {

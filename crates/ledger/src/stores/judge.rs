@@ -70,7 +70,7 @@ impl Ledger {
             }
             _ if op.stands_alone() && changes.len() > 1 => Err(Hazard::NotAlone),
             // Until then the labels do not count a stage's tuples.
-            _ if op.stands_alone() && op.store().is_some() && self.is_sweeping_commit() => {
+            _ if op.stands_alone() && op.store().is_some() && self.is_sweeping_tuples() => {
                 Err(Hazard::Sweeping)
             }
             _ => self.may_restructure(op),

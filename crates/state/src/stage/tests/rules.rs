@@ -400,3 +400,27 @@ fn a_name_is_unknown_from_when_its_last_fact_goes_although_a_stage_or_the_sweep_
     let known = ["rich", "team-8", "night"].map(|it| is_known(&mut leader, it));
     assert_eq!(known, [false, false, true]);
 }
+
+#[test]
+fn a_model_waits_for_a_stages_sweep_only_if_that_has_tuples() {
+    let model = |other: &str| {
+        let users = json!({"reader": {"directly_related_user_types": [{"type": "user"}]}});
+        let doc = json!({"type": "doc", "relations": {"reader": {"this": {}}}, "metadata": {"relations": users}});
+        let types = json!([{"type": "user"}, {"type": other}, doc]);
+        json!({"op": "write_model", "store": "docs", "definition": {"schema_version": "1.1", "type_definitions": types}})
+    };
+    let tuple = json!({"op": "write_tuple", "store": "docs", "user": "user:ana", "relation": "reader", "object": "doc:1"});
+    for (staged, expected) in
+        [(join("Ana", "nurses"), APPLIED), (tuple, refused(Hazard::Sweeping, 0))]
+    {
+        let mut leader = Leader::new();
+        leader.given([json!({"op": "create_store", "name": "docs"})]);
+        leader.given([model("first")]);
+        let entry = write([on_ward("grant", "Ana"), staged]);
+        assert_eq!(leader.finish(&mut Job::with_stage(entry, 0)), APPLIED);
+        assert!(leader.state.sweeps_for_stage() > 0);
+        assert_eq!(reply(&leader.log(&write([model("second")]))), expected);
+        leader.sweep();
+        assert!(leader.allows("Ana"));
+    }
+}
