@@ -19,6 +19,8 @@ pub struct Loss {
     pub is_block: bool,
     /// Whether stored tuples were not all followed. Supplied ones never are.
     pub skips_stored: bool,
+    /// Whether to look for a lost relation under other names. It is not worth an alarm for one that may be a block.
+    pub may_be_renamed: bool,
 }
 
 /// A relation of an older model that may stand in for one that a user has lost.
@@ -153,6 +155,9 @@ impl Succession<'_> {
     fn suspects_of(&mut self, reached: &Reached, loss: Loss) -> Option<Vec<Suspect>> {
         let [newest, older] = self.plans;
         let name = &newest.definitions[reached.reader.definition].name;
+        if !loss.may_be_renamed && older.definition(name).is_none() {
+            return Some(Vec::new());
+        }
         let lost = reached.older.iter().filter(|it| it.subtracts == loss.is_block);
         let lost = BTreeSet::from_iter(lost.map(|it| it.definition));
         let has_block = self.blocked_types.contains(name.split_once('#')?.0);

@@ -47,11 +47,11 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// The stores whose newest model has this relation.
+    /// The stores that have this relation in any model.
     fn stores_with(&self, kind: &str, relation: &str) -> Rc<[&'a Store]> {
         let state = self.state;
         let has_it = |store: &&Store| {
-            store.model(None).is_some_and(|model| {
+            store.models().take_while(|_| state.step()).any(|model| {
                 let model = ModelNumber::of(model.nth);
                 matches!(plan::definition(&state.before, model, kind, Some(relation)), Ok(Some(_)))
             })
@@ -71,10 +71,11 @@ impl<'a> Judge<'a> {
         let Some((user, object)) = user.zip(object) else { return Ok(()) };
         let Ok(question) = Tuple::parse(&user, grant.action, &object) else { return Ok(()) };
         let scope = Scope::new(&store.id);
-        if let Ok(false) | Err(Stop::Unanswerable(Unanswerable::UnknownUser)) =
+        if let Ok(false)
+        | Err(Stop::Unanswerable(Unanswerable::UnknownUser | Unanswerable::UnknownRelation)) =
             relate::check(self.state, scope, question, &mut ())
         {
-            return Ok(());
+            return self.expect_older_denial(change, store, question);
         }
         let model = store.model(None).expect("it has the relation");
         let finding = self.finding(change, model, check(self.state, scope, question)?);

@@ -351,8 +351,9 @@ impl Judge<'_> {
         let Inquiry { change, store, model, user, via, .. } = inquiry;
         let is_block = inquiry.fate == Fate::Written;
         let skips_stored = progress.is_narrowed;
+        let may_be_renamed = inquiry.takes(is_block);
         if store.models.len() > 1
-            && inquiry.takes(is_block)
+            && (is_block || !inquiry.is_member)
             && !progress.seen.is_empty()
             && (skips_stored || self.leaves(model).is_some())
         {
@@ -360,7 +361,10 @@ impl Judge<'_> {
             self.note_effect(change, &store.id, || {
                 let label = model.labels.iter().position(|&it| it == label.0);
                 let leaf = Leaf { label: label.expect("the model reads it"), via };
-                Effect::Beyond(user.to_string(), Loss { leaf, is_block, skips_stored })
+                Effect::Beyond(
+                    user.to_string(),
+                    Loss { leaf, is_block, skips_stored, may_be_renamed },
+                )
             });
         }
     }
@@ -489,7 +493,10 @@ impl Judge<'_> {
         match (is_gain, checked.allowed) {
             _ if !subtracts && inquiry.is_member => {}
             _ if !subtracts && inquiry.is_only_subtracted => {
-                progress.is_doubtful |= !is_gain && checked.allowed
+                progress.is_doubtful |= !is_gain && checked.allowed;
+                if !is_gain && !checked.allowed {
+                    self.note_effect(change, scope.store, || Effect::lapse(question));
+                }
             }
             (false, false) => {
                 self.note_effect(change, scope.store, || Effect::denial(question, inquiry.written))

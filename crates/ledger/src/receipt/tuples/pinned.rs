@@ -38,6 +38,8 @@ pub(super) struct Achieved {
 pub(super) enum Effect {
     /// This user lacks this relation on this object, perhaps by a new block of this label.
     Denial([String; 3], Option<Id>),
+    /// The same for a relation that may be just a block, and so counts only under its own name.
+    Lapse([String; 3]),
     /// This user has lost relations on objects that were not checked one by one.
     Beyond(String, Loss),
 }
@@ -51,9 +53,21 @@ struct Comparisons {
 }
 
 impl Effect {
-    pub(super) fn denial(Tuple { user, relation, object }: Tuple<'_>, block: Option<Id>) -> Self {
-        Self::Denial([user.to_string(), relation.to_owned(), object.to_string()], block)
+    pub(super) fn denial(question: Tuple<'_>, block: Option<Id>) -> Self {
+        Self::Denial(names_of(question), block)
     }
+
+    pub(super) fn lapse(question: Tuple<'_>) -> Self {
+        Self::Lapse(names_of(question))
+    }
+}
+
+fn names_of(Tuple { user, relation, object }: Tuple<'_>) -> [String; 3] {
+    [user.to_string(), relation.to_owned(), object.to_string()]
+}
+
+fn question_of([user, relation, object]: &[String; 3]) -> Result<Tuple<'_>, Unchecked> {
+    Tuple::parse(user, relation, object).map_err(|_| Unchecked)
 }
 
 impl Judge<'_> {
@@ -120,6 +134,7 @@ impl Judge<'_> {
                     Effect::Denial(names, block) => {
                         judge.denies(known, scope, model, names, *block)
                     }
+                    Effect::Lapse(names) => judge.agrees(scope, question_of(names)?, true),
                     Effect::Beyond(user, loss) => {
                         let suspects = judge.suspects(known, store, model, *loss)?;
                         suspects
@@ -145,7 +160,7 @@ impl Judge<'_> {
         names: &[String; 3],
         block: Option<Id>,
     ) -> Result<(), Unchecked> {
-        let question = Tuple::parse(&names[0], &names[1], &names[2]).map_err(|_| Unchecked)?;
+        let question = question_of(names)?;
         let kind = question.object.kind;
         let name = format!("{kind}#{}", question.relation);
         self.compile(older)?;
@@ -166,6 +181,20 @@ impl Judge<'_> {
         plan.counterparts(&name).try_for_each(|it| {
             self.agrees(scope, Tuple { relation: relation_of(older, it), ..question }, must_deny)
         })
+    }
+
+    /// Reports an older model of `store` that does not deny `question`.
+    pub(super) fn expect_older_denial(
+        &mut self,
+        change: u32,
+        store: &Store,
+        question: Tuple<'_>,
+    ) -> Result<(), Unchecked> {
+        self.is_of_older = true;
+        let judged =
+            self.under_models(change, store, |it, scope, _| it.agrees(scope, question, true));
+        self.is_of_older = false;
+        judged
     }
 
     /// Fails if the pinned model allows `question`, and either it `must_deny` or the newest does not allow.

@@ -225,6 +225,35 @@ fn a_block_that_an_older_model_ignores_is_unverified() {
     assert!(!(passes && reads), "verified, although a pinned model lets her in");
 }
 
+#[test]
+fn a_plain_revocation_is_unverified_if_an_older_model_allows_its_check() {
+    for (action, rule) in [("reader", "author"), ("viewer", "author"), ("viewer", "treats")] {
+        let mut node = Node::new();
+        let older = node.model(&model(&[&format!("chart#{action}: {rule}")])).unwrap();
+        node.model(&model(&[])).unwrap();
+        node.write(["user:ana author chart:1"]).unwrap();
+        let plain =
+            |op| json!({"op": op, "subject": "ana", "action": action, "resource": "chart/1"});
+        node.send(json!([plain("grant")])).unwrap();
+        let passes = is_verified(&mut node, plain("revoke"));
+        let allows = node.check_pinned(Some(&older), &format!("user:ana {action} chart:1"));
+        assert_eq!(Ok(!passes), allows, "{action}: {rule}");
+    }
+}
+
+#[test]
+fn a_permission_that_the_newest_model_subtracts_must_be_gone_under_older_ones_too() {
+    for tuple in ["user:ana treats chart:1", "user:ana nurse ward:2", "user:ana reader chart:1"] {
+        let mut node = clinic(&["chart#reader: author"], &["user:ana author chart:1"]);
+        let newest =
+            ["chart#reader: [user] or treats or nurse/ward", "chart#auditor: [user] but reader"];
+        node.model(&model(&newest)).unwrap();
+        node.write((0..50).map(|it| format!("ward:2 ward chart:{it}"))).unwrap();
+        node.write([tuple]).unwrap();
+        assert!(!is_verified(&mut node, change("delete_tuple", tuple)), "{tuple}");
+    }
+}
+
 /// Applications check `author` for edits, and the model has it only to keep authors from signing.
 #[test]
 #[should_panic(expected = "verified, although it let her sign")]
