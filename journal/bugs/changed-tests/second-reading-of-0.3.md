@@ -127,7 +127,7 @@ A second reader, a model that wrote none of these changes, compared the existing
 | `f88a6124` | The tests of failing nodes take "has been drained" for a drain that is done, and then force it. | Of need after a freeze, and not after a kill. They no longer see a claim that outlasts a restart. Two tests in `roster.rs` do. |
 | `63f028ab` | The oracle's `takes_from_stranger` leaves out the deletion of a tuple that cannot grant under some model. | A verified deletion of a stranger's block, which denies too much and lets nobody in. It is otherwise much stricter. |
 | `df388a45` | For a block, `left_by_pinning` looks at the checks of all users, and no longer at that of the blocked group itself. | A pinned check of a userset with no members. It is otherwise stricter. |
-| `d115c203` | The test of a deleted region directory deletes again if the agent has just written there. | Nothing of the product's: the failure was the test's own race, and any other error still fails it. The new test of a load does not force the deletion to fall within the load's own steps. |
+| `d115c203` | The test of a deleted region directory deletes again if the agent has just written there. | Nothing of the product's: that race was the test's own, and any other error still fails it. But it is not known that this race, or the product's, is what failed in CI. |
 | `653ac541` | An owner's replies are compared without the lines `{"stage": "committing"}`. | A leak through how long a write takes, which the test never aimed at. A line that says any more is still compared. |
 | `abd39ccb` | docs/sites.md: servers of a site of over 16 refuse until their turn, if their one node fails together with the running relays. | It is what remains of a wider bug, whose expected failure is gone. No test is expected to fail for it, although promise 16 has no such exception. |
 | `5ad9b149` | By H5, a node no longer believes a record whose signer has expired. | It closes a hole. In return, a server whose record has outlived its signer retires no old node. |
