@@ -111,9 +111,9 @@ A second reader, a model that wrote none of it, compared the existing tests, the
 Two things changed after that reading. The oracle no longer excuses an alarm on a removal whose names all stand, or on a written tuple that cannot deny. The other loosenings remain.
 The backups that aim at a stage now go to the leader, ahead of the request. Another reader found that their own entries could pass for the stage's, so the test also demands that the backup is within 25 entries of the commit.
 
-## From `58df7cbf` to `2ab4ac25`
+## From `58df7cbf` to `313d73e3`
 
-A second reader, a model that wrote none of these changes, compared the existing tests, harnesses, oracle, checker, simulation, mutants, stages and promises by reading, and ran none of them. It wrote `2ab4ac25`, which only adds tests.
+A second reader, a model that wrote none of these changes, compared the existing tests, harnesses, oracle, checker, simulation, mutants, stages and promises by reading, and ran none of them. It leaves out its own `2ab4ac25`, which changes no existing test.
 
 ### Loosened
 
@@ -129,8 +129,9 @@ A second reader, a model that wrote none of these changes, compared the existing
 | `df388a45` | For a block, `left_by_pinning` looks at the checks of all users, and no longer at that of the blocked group itself. | A pinned check of a userset with no members. It is otherwise stricter. |
 | `d115c203` | The test of a deleted region directory deletes again if the agent has just written there. | Nothing of the product's: that race was the test's own, and any other error still fails it. But it is not known that this race, or the product's, is what failed in CI. |
 | `653ac541` | An owner's replies are compared without the lines `{"stage": "committing"}`. | A leak through how long a write takes, which the test never aimed at. A line that says any more is still compared. |
-| `abd39ccb` | docs/sites.md: servers of a site of over 16 refuse until their turn, if their one node fails together with the running relays. | It is what remains of a wider bug, whose expected failure is gone. No test is expected to fail for it, although promise 16 has no such exception. |
+| `abd39ccb` | docs/sites.md: servers of a site of over 16 refuse until their turn, if their one node fails together with the running relays. | It is what remains of a wider bug, and promise 16 has no such exception. Since `9e6e5c7c` a test is expected to fail for it. |
 | `5ad9b149` | By H5, a node no longer believes a record whose signer has expired. | It closes a hole. In return, a server whose record has outlived its signer retires no old node. |
+| `b9114f59` | docs/limits.md: a change of models or of a binding also waits for the sweep after a large request of any store's tuples. | **The limit is wider**, although the product waits in fewer cases than it did. A rollback that takes access away can still miss the 2 s there, because of another store's import. The new test demands that refusal, and is no expected failure. |
 
 ### As strict, stricter or deliberate
 
@@ -152,4 +153,10 @@ A second reader, a model that wrote none of these changes, compared the existing
 | `7f2a47a4`, `4585e5ab`, `90d81117`, `956124d8`, `8c7f5655` | Helpers follow new fields and signatures. The reference model numbers its requests by their time. | As strict. |
 | `653ac541` | The mutant `check-is-refused-at-an-expiry` follows its line. | As strict. |
 | `58a644bb`, `50413a1f` | The fuzzer's tests weigh 2 cores. The stage `verify-sites-no-clock` is new. | The first spares them some load, with the same budgets. The second is stricter. |
-| `90d81117`, `d2ac6d45` | SECURITY.md and its gaps: what a relay forged, and an enrolment token after a restore | Wider promises. docs/guarantees.md and docs/limits.md are unchanged. |
+| `90d81117`, `d2ac6d45` | SECURITY.md and its gaps: what a relay forged, and an enrolment token after a restore | Wider promises. docs/guarantees.md is unchanged. |
+| `55d1a8c6` | One test of filters expects `any_case`. Another compares the plan with checks, in place of a list of spellings. | Deliberate, and stricter. Real databases are tried only with names in ASCII. |
+| `189880f0` | The oracle's provider leaves a tombstone only if a team is really blocked, and moves those of typed spellings. | Deliberate, and as exact. It follows the product's new rule. |
+| `b930583a` | An old release's export gains 3 lines. The list of people is taken from the new export. | Deliberate. The test first demands exactly which people those are, so only their order is free. |
+| `b930583a` | 2 tests count the new lines of a copy. That of the longer block deletes the briefer one first. | Deliberate. A copy now keeps both blocks. No step of the oracle or the fuzzer has the 3 new kinds of change. |
+| `189880f0`, `b930583a`, `98f4f8bd` | 5 expected failures are plain tests. | Stricter. That of a split allows `HOLDS_CURRENT_FOR` beyond the cover, but at every moment and not only the last. |
+| `9e6e5c7c` | The test of stateless relays waits for a new grant. That of a silent cache gets a site, and 1 ms for its line. | Stricter. Each could pass without its fix. |
