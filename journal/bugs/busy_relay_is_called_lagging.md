@@ -1,11 +1,13 @@
-# `status` and `doctor` call a healthy relay lagging
+# `status` and `doctor` called a healthy relay lagging
 
-State: open.
+State: mended.
 
 **How it showed.** Our own runs under steady writes showed it.
 
-**Cause.** A node judges a relay by the lowest position that any of its servers may answer from. So servers that are busy applying changes make their relay look late. There may be other causes.
+**Cause.** A node judged a relay by the lowest position that any of its servers may answer from. So servers that were busy applying changes made their relay look late.
 
-**Fix.** None was tried.
+**Fix.** A relay's report also says how far it has got itself, and it is lagging only if that is late too. Slow servers are named as before. The fix was shown on the protocol's model network, and the runs on real processes were not repeated.
 
-**Test.** `known_issue_a_relay_is_called_lagging_when_its_servers_are_busy`, in the protocol's `failures/sites.rs`.
+**Test.** `a_relay_is_called_lagging_only_when_it_is_behind_itself`, in the protocol's `failures/sites.rs`.
+
+**Cost.** Each report carries one more position.

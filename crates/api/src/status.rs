@@ -185,7 +185,7 @@ pub struct RelayStatus {
 pub enum RelayState {
     /// It holds a lease and keeps up.
     Current,
-    /// It holds a lease, but it or one of its caches has fallen behind, so writes wait for it.
+    /// It holds a lease, but has itself fallen behind, so writes wait for it.
     Lagging,
     /// It holds no lease: it is down, starting or cut off.
     Lapsed,

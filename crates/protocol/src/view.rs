@@ -101,12 +101,17 @@ impl Standing {
         usual: Duration,
         is_renewing: bool,
     ) -> Self {
-        let due = log.ago(now, NOTICEABLE_DELAY + usual);
+        let due = Self::due(now, log, usual);
         match account.may_answer_from(now) {
             Some(lowest) if lowest < due => Self::Delaying,
             Some(_) => Self::Current,
             None if is_renewing => Self::Current,
             None => Self::Lapsed,
         }
+    }
+
+    /// The position that a holder is late without.
+    pub(crate) fn due(now: Moment, log: &Timeline, usual: Duration) -> Position {
+        log.ago(now, NOTICEABLE_DELAY + usual)
     }
 }

@@ -33,6 +33,7 @@ fn lease(leases: &Leases) -> Option<u64> {
         applied: Default::default(),
         census: Default::default(),
         half_have: Default::default(),
+        head: Default::default(),
     };
     let request = RelayRequest {
         report,

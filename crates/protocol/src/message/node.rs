@@ -41,6 +41,8 @@ pub struct Report {
     pub census: Headcount,
     /// How far half of its servers have got. No answer depends on it.
     pub half_have: Position,
+    /// How far it has got itself. Nor does any depend on this.
+    pub head: Position,
 }
 
 /// A relay's part of a [`Census`](crate::Census).

@@ -36,6 +36,7 @@ pub(super) struct Relay {
     pub(super) lease: Duration,
     pub(super) census: Headcount,
     pub(super) half_have: Position,
+    pub(super) head: Position,
     pub(super) summary: Option<Summary>,
 }
 
@@ -82,11 +83,17 @@ impl RelayRow {
         let usual =
             about.summary.map_or(Duration::ZERO, |it| it.round.saturating_add(it.round_trip));
         let is_idle = !about.wants_lease && self.is_present(now);
+        let usual = usual.min(LATELY);
+        let standing = match Standing::of(now, account, log, usual, is_idle) {
+            // Its report waits for its caches, each of which has a standing of its own.
+            Standing::Delaying if about.head >= Standing::due(now, log, usual) => Standing::Current,
+            standing => standing,
+        };
         RelayView {
             id: *id,
             site: about.site,
             applied: account.applied(),
-            standing: Standing::of(now, account, log, usual.min(LATELY), is_idle),
+            standing,
             lease: about.lease,
             lease_left: account.last_expiry().since(now),
             silent_for: now.since(about.heard_at),

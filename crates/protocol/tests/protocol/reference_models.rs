@@ -84,6 +84,7 @@ fn report(relay: u8, applied: Mark) -> Report {
         applied,
         census: Default::default(),
         half_have: Default::default(),
+        head: Default::default(),
     }
 }
 

@@ -100,7 +100,7 @@ pub(super) fn scopes(status: &Status, all: bool) -> Option<String> {
     (!status.scopes.is_empty()).then(|| table(["SCOPE", "HELD BY"], rows))
 }
 
-/// A relay lags whenever one of its caches does, so it is named only if none of them is.
+/// A lagging relay is named only if none of its caches is.
 pub(super) fn delays(status: &Status) -> String {
     if !status.reaches_majority || status.leader.is_none() {
         return format!("No write can succeed through {} now.", status.node);

@@ -85,8 +85,15 @@ impl Upstream {
         let counted = (census.registered, census.at_home);
         let mut votes = SmallVec::<[_; 16]>::from_iter(self.slots.iter().map(|slot| slot.vote));
         let Reverse(half_have) = weighted_median(&mut votes).unwrap_or_default();
-        let report =
-            |nonce| Report { incarnation: self.incarnation, nonce, applied, census, half_have };
+        let head = history.map(|it| it.position()).unwrap_or_default();
+        let report = |nonce| Report {
+            incarnation: self.incarnation,
+            nonce,
+            applied,
+            census,
+            half_have,
+            head,
+        };
         let Some((_, length)) = self.round_began else { return };
         let round = self.requests.round();
         for (&node, uplink) in self.nodes.iter_mut().filter(|(_, it)| it.is_connected) {

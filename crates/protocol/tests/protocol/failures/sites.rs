@@ -160,8 +160,7 @@ fn known_issue_a_cache_reloads_when_only_its_sites_relays_lack_the_log() {
 }
 
 #[test]
-#[should_panic(expected = "a healthy relay is called lagging")]
-fn known_issue_a_relay_is_called_lagging_when_its_servers_are_busy() {
+fn a_relay_is_called_lagging_only_when_it_is_behind_itself() {
     let (mut world, _) = site_at(2, true);
     world.caches.iter_mut().for_each(|it| it.apply_takes = ms(10));
     for _ in 0..1_000 {
@@ -171,4 +170,11 @@ fn known_issue_a_relay_is_called_lagging_when_its_servers_are_busy() {
             world.nodes[0].grantor.relays(world.now).any(|it| it.standing == Standing::Delaying);
         assert!(!is_blamed, "a healthy relay is called lagging");
     }
+    world.freeze((0..world.relays.len()).map(At::Relay));
+    let is_blamed = (0..1_000).any(|_| {
+        world.commit(ONE);
+        world.run(ms(1));
+        world.nodes[0].grantor.relays(world.now).any(|it| it.standing == Standing::Delaying)
+    });
+    assert!(is_blamed, "writes wait for frozen relays, and none is called lagging");
 }
