@@ -8,9 +8,9 @@ use super::STEPS;
 use super::claims::{Claim, Intent, select};
 use super::overlay::Overlay;
 use super::strangers::Evidence;
-use crate::Op;
 use crate::safeguards::is_vacated;
 use crate::suspensions::covered;
+use crate::{Op, also_covered};
 
 /// What each change adds to the search's steps.
 const STEPS_PER_CHANGE: usize = 8;
@@ -42,7 +42,10 @@ pub(super) fn count_people(evidence: &Evidence<'_>, claims: &mut [Claim], receip
         };
         let has_held = || {
             let name = state.name(Space::Subject, subject);
-            !name.contains(['/', ':']) && evidence.was_holder(&name)
+            // A typed spelling would count its person twice, and a group that is empty is nobody.
+            also_covered(&name).is_none()
+                && !name.starts_with("group/")
+                && evidence.was_holder(&name)
         };
         let is_person =
             || (holds_anything() || is_known() || has_held()) && !is_team(state, subject);

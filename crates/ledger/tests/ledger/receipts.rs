@@ -152,7 +152,7 @@ fn assert_people(
 ) {
     let mut known: BTreeSet<_> = after.grants.keys().map(|grant| &grant.subject).collect();
     known.extend(after.groups.iter().flat_map(|(member, group)| [member, group]));
-    known.extend(past.holders.iter().filter(|it| !it.contains('/')));
+    known.extend(&past.holders);
     let mut suspended = None;
     let mut nobody = Vec::new();
     for (index, change) in (0..).zip(changes) {

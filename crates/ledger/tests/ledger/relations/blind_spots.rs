@@ -392,3 +392,27 @@ fn an_offboarding_can_be_repeated_and_can_come_with_a_suspension() {
         }
     }
 }
+
+#[test]
+fn an_offboarding_with_a_suspension_reaches_one_person_however_the_name_is_spelt() {
+    for name in ["ana", "user:ana", "contractor/ana", "service:billing"] {
+        let mut node = Node::new();
+        node.send(json!([{"op": "grant", "subject": name, "action": "read", "resource": "x"}]))
+            .unwrap();
+        let request = json!(["suspend", "revoke_all"].map(|op| json!({"op": op, "subject": name})));
+        for _ in 0..2 {
+            let receipt = node.receipt(request.clone());
+            assert_eq!((receipt.verdict(), receipt.people_reached), (Verified, Some(1)), "{name}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a stale tuple has made her old name somebody's")]
+fn known_issue_a_stale_tuple_makes_a_renamed_users_old_name_somebodys() {
+    let mut node = after_a_rename();
+    node.write(["user:rosa.lind treats chart:9"]).unwrap();
+    let passes = is_verified(&mut node, change("write_tuple", "user:rosa.lind blocked chart:1"));
+    assert_eq!(node.check("user:rosa.berg reader chart:1"), Ok(true));
+    assert!(!passes, "a stale tuple has made her old name somebody's");
+}
