@@ -439,8 +439,9 @@ async fn a_session_that_outlasts_its_lapsed_hold_counts_against_a_later_write() 
 }
 
 /// A server whose scope is the bound store `cafe`, where ana is among the staff, and plain grants.
+/// Its leases are the usual ones, since a write that outwaits a long one gives any session its time.
 async fn scoped_cafe() -> Cluster {
-    let cluster = cluster(1, 0).await;
+    let cluster = Cluster::start(1).await;
     let users = json!({"member": {"directly_related_user_types": [{"type": "user"}]}});
     let group = json!({"type": "group", "relations": {"member": {"this": {}}}, "metadata": {"relations": users}});
     let model = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, group]});
@@ -478,4 +479,24 @@ async fn known_issue_an_unbinding_ends_a_scoped_servers_other_sessions() {
     write(&cluster, 0, "closed", json!({"op": "bind_groups", "store": "cafe"})).await;
     write(&cluster, 0, "fired", change("revoke", "bo")).await;
     assert_eq!(other.revoked().await.1, HoldReason::Denied, "the reload has ended it");
+}
+
+#[tokio::test]
+#[should_panic(expected = "no receipt counts the session")]
+async fn known_issue_a_session_that_outlasts_an_expiry_is_in_no_receipt() {
+    let cluster = cluster(1, 0).await;
+    run(&cluster, &["grant ana read ward/4", "grant ana read ward/5"]).await;
+    let mut stuck = hold(&cluster, 0, "ana read ward/4").await;
+    let mut brief = change("grant", "ana");
+    brief["expires_at"] = json!(Timestamp::now() + Duration::from_secs(1));
+    write(&cluster, 0, "brief", brief).await;
+    stuck.revoked().await;
+    eventually("the server has the expiry", async || {
+        let body = json!({"subject": "ana", "action": "read", "resource": "ward/4"});
+        let check = http(Method::POST, agent(&cluster, 0, "/v1/check")).json(&body);
+        reply(check).await.1["decision"] == "deny"
+    })
+    .await;
+    let receipt = write(&cluster, 0, "out", json!({"op": "revoke_all", "subject": "ana"})).await;
+    assert_eq!(receipt["holds"]["unconfirmed"], 1, "no receipt counts the session");
 }

@@ -181,12 +181,15 @@ fn a_request_that_now_needs_more_fuel_does_not_move_to_its_retry() {
     leader.given([role(Value::from_iter((0..500).map(|it| format!("action-{it}"))))]);
     let mut logger = Logger::after(leader);
     logger.log(write([role(json!(["read"]))]));
-    let request =
-        command::fueled(600, &write([role(json!(["suggest"])), on_ward("grant", "locum")]));
+    let request = command::fueled(
+        600,
+        &write([role(json!(["suggest"])), on_ward("grant", "locum"), on_ward("grant", "ana")]),
+    );
     assert_eq!(reply(&logger.answer(&request)), APPLIED);
     logger.answer(&write([on_ward("revoke", "locum")]));
     assert!(matches!(reply(&logger.answer(&request)), Ok(Outcome::Repeated { .. })));
-    assert!(!logger.without(0).allows("locum"));
+    let node = logger.without(0);
+    assert!(node.allows("ana") && !node.allows("locum"));
 }
 
 #[test]
