@@ -67,6 +67,11 @@ impl Writer {
         self.last_number == 0
     }
 
+    /// Makes the next batch begin a new file, so that a later backup needs none of the present ones.
+    pub fn end_file(&mut self) {
+        self.open = None;
+    }
+
     /// Appends `batch` and syncs it. One that does not continue the archive begins a new file.
     pub fn append(&mut self, batch: &Batch) -> io::Result<()> {
         let has_room = |open: &Open| open.bytes < FILE_BYTES && open.since.elapsed() < FILE_AGE;

@@ -109,10 +109,14 @@ impl Archiver<'_> {
                 std::mem::replace(&mut is_failing, matches!(fetched, Fetched::Failed(_)));
             match fetched {
                 Fetched::Next(batch) => {
+                    let after_gap = self.has_found_damage.swap(false, Ordering::Relaxed);
+                    if after_gap {
+                        // A replay reads a file from its start, and this may be the damaged one.
+                        self.writer.end_file();
+                    }
                     self.writer.append(&batch).context("cannot write the archive")?;
                     let unix_ms = batch.unix_ms().unwrap_or(self.query.unix_ms);
                     let after = batch.upto.mark.position;
-                    let after_gap = self.has_found_damage.swap(false, Ordering::Relaxed);
                     self.query = LogQuery { after, unix_ms, after_gap, ..self.query };
                     end = Some(batch.upto);
                     self.reached.send_replace(end);

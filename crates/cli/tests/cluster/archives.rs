@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -432,6 +433,29 @@ async fn the_archiver_finds_damage_and_bridges_it_before_a_restore_needs_that_fi
     let alerts = async || cluster.metric("inforce_archive_gaps_total").await.iter().sum::<f64>();
     eventually("it is bridged", async || cluster.backups().len() == 2 && alerts().await >= 1.0)
         .await;
+    cluster.write([reader("ana").revoke()]).await;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+    cluster.restore_from(1, "--replay").await.ended(0, "the archive ends there, with no seal");
+    assert!(cluster.export().await.is_empty());
+}
+
+#[tokio::test]
+async fn the_archiver_bridges_damage_in_the_file_that_it_is_writing() {
+    let cluster = Cluster::start(0).await;
+    cluster.write([reader("ana").grant()]).await;
+    let archiver = cluster.archiver().await;
+    let file = fs::File::options().write(true).open(&cluster.archive_files()[0]).unwrap();
+    file.write_all_at(b"within the first record", 60).unwrap();
+
+    let bridged = async {
+        while cluster.backups().len() < 2 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    // The archiver rests twenty times as long as its last reading took, however busy the disk was.
+    tokio::time::timeout(Duration::from_mins(10), bridged).await.unwrap();
+    logged(&archiver, "THE ARCHIVE IS DAMAGED").await;
     cluster.write([reader("ana").revoke()]).await;
     cluster.wait_for_archive().await;
     archiver.kill();

@@ -28,7 +28,7 @@ pub(super) struct Scrubber<'a> {
     pub(super) output: Output,
     /// Where the archive ends.
     pub(super) end: watch::Receiver<Option<Point>>,
-    /// Set until the nodes are told, whose metrics raise the alert.
+    /// Set until the archiver begins a new file and tells the nodes, whose metrics raise the alert.
     pub(super) has_found_damage: &'a AtomicBool,
 }
 
