@@ -34,7 +34,7 @@ const PARTS_AHEAD: usize = 16;
 const LOG_ONE_IN: u32 = 32;
 
 /// A cache turns to the nodes once none of its site's relays has taken a link for this long. One that
-/// has no state and reaches no node does not count.
+/// has no state and reaches no node does not count. If all prove to be revoked, it turns at once.
 const SITE_GONE_AFTER: Duration = Duration::from_secs(2);
 
 /// Or once they have sent no snapshot for this long. Before that they may be loading their own, over a
@@ -90,6 +90,7 @@ impl Download<'_> {
         let began = Instant::now();
         let has_site = from.iter().any(|it| it.site.is_some());
         let mut nodes_spared_until = if has_site { began + SITE_GONE_AFTER } else { began };
+        let mut unrevoked = BTreeSet::from_iter(from.iter().filter(|it| it.site.is_some()));
         let mut failures = 0u32;
         for upstream in from.iter().cycle() {
             if upstream.site.is_none() && Instant::now() < nodes_spared_until {
@@ -122,6 +123,11 @@ impl Download<'_> {
                 nodes_spared_until = began;
             } else if matches!(error, Failure::Stranded) {
                 nodes_spared_until = spared_before;
+            } else if matches!(error, Failure::Link(LinkError::Revoked))
+                && unrevoked.remove(upstream)
+                && unrevoked.is_empty()
+            {
+                nodes_spared_until = began;
             }
             if matches!(error, Failure::Contested(..)) && contested.insert(upstream) {
                 tracing::error!(%upstream, %error, "refusing checks");

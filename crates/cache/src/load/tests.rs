@@ -13,9 +13,12 @@ use tokio::sync::watch;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{Instant, advance};
 
+use super::Download;
 use super::sharer::{Offered, pass_on, serve};
 use super::stream::{Peer, PeerError, SnapshotStream};
+use crate::handover::Handover;
 use crate::test_authority::TestAuthority;
+use crate::{Layout, Upstream};
 
 /// A cache that has a snapshot, and what another needs in order to load from it.
 struct Pair {
@@ -246,4 +249,27 @@ async fn silent_connections_do_not_keep_a_cache_from_its_source() {
     let mut link = pair.dialer.dial_source(&pair.source).await.unwrap();
     link.send(&pair.source.ticket).await.unwrap();
     assert_eq!(link.receive_frame().await.unwrap().digest(), frame.digest());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_nodes_are_not_spared_for_a_relay_that_is_revoked() {
+    let pair = pair();
+    let config = pair.authority.config(Layout::Shared("unused".into()));
+    let (relay, listener, acceptor) = pair.authority.relay_met_by(&config.dialer).await;
+    let credentials = config.dialer.credentials();
+    credentials.revoke(&credentials.relays_met());
+    let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let at: NodeAddress = format!("node={}", node.local_addr().unwrap()).parse().unwrap();
+    let from = [relay, Upstream::from(at)];
+    let download = Download { dialer: &config.dialer, from: &from, path: None, share: None };
+    let mut handover = Handover::new(&config);
+    let is_dialed_twice = async {
+        _ = acceptor.accept(listener.accept().await.unwrap().0).await;
+        listener.accept().await.unwrap()
+    };
+    tokio::select! {
+        _ = download.run(&mut handover.records) => panic!("nobody has sent a snapshot"),
+        _ = is_dialed_twice => panic!("it asked the revoked relay again, and no node"),
+        dialed = node.accept() => drop(dialed.unwrap()),
+    }
 }
