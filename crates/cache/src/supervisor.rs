@@ -216,6 +216,8 @@ impl Supervisor {
                 tracing::info!(
                     "other nodes were given then: refusing until one of these confirms it"
                 );
+            } else {
+                handover.suppliers.resume(&state.suppliers, &state.head.membership.revoked);
             }
             return Ok(state);
         }

@@ -14,16 +14,26 @@ pub(crate) struct Suppliers {
     inherited: Vec<CertificateId>,
     /// Revoked before the present state began to load.
     disowned: BTreeSet<CertificateId>,
+    /// Those for which a state was dropped, and whose revocation the next has yet to reach in the log.
+    unlogged: Vec<CertificateId>,
 }
 
 impl Suppliers {
     pub(crate) fn new(credentials: Credentials) -> Self {
-        Self { credentials, inherited: Vec::new(), disowned: BTreeSet::new() }
+        Self { credentials, inherited: Vec::new(), disowned: BTreeSet::new(), unlogged: Vec::new() }
     }
 
     /// For a state that has just been loaded.
     pub(crate) fn inherit(&mut self, of_checkpoint: Vec<CertificateId>) {
         self.inherited = of_checkpoint;
+    }
+
+    /// For a checkpoint that has just been loaded, with the certificates that it knows to be `revoked`.
+    /// A relay that it has not `listed` gave it nothing, even if this process has met that relay.
+    pub(crate) fn resume(&mut self, listed: &[CertificateId], revoked: &[CertificateId]) {
+        self.credentials.revoke(revoked);
+        let met = self.credentials.relays_met().into_iter();
+        self.disowned.extend(met.filter(|it| revoked.contains(it) && !listed.contains(it)));
     }
 
     pub(crate) fn all(&self) -> Vec<CertificateId> {
@@ -37,6 +47,52 @@ impl Suppliers {
         let mut revoked = self.all();
         revoked.retain(|&it| self.credentials.is_revoked(it));
         self.disowned.extend(&revoked);
+        self.unlogged.extend(&revoked);
         !revoked.is_empty()
+    }
+
+    /// Whether a state that lists these as `revoked` has just reached a disowned relay's revocation.
+    /// A checkpoint is then due, so that the next process knows of it from the start.
+    pub(crate) fn note_logged(&mut self, revoked: &[CertificateId]) -> bool {
+        self.unlogged.extract_if(.., |it| revoked.contains(it)).count() > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Layout;
+    use crate::test_authority::TestAuthority;
+
+    #[tokio::test]
+    async fn a_revoked_relay_taints_a_checkpoint_unless_that_had_already_disowned_it() {
+        let authority = TestAuthority::new();
+        let dialer = authority.config(Layout::Shared("unused".into())).dialer;
+        authority.relay_met_by(&dialer).await;
+        let relay = dialer.credentials().relays_met();
+        let is_tainted = |listed: &[CertificateId], revoked: &[CertificateId]| {
+            let mut suppliers = Suppliers::new(dialer.credentials().clone());
+            suppliers.resume(listed, revoked);
+            assert!(revoked.iter().all(|&it| dialer.credentials().is_revoked(it)));
+            suppliers.inherit(listed.to_vec());
+            dialer.credentials().revoke(&relay);
+            suppliers.disown_revoked()
+        };
+        assert!(!is_tainted(&[], &relay));
+        assert!(is_tainted(&relay, &relay));
+        assert!(is_tainted(&[], &[]));
+    }
+
+    #[tokio::test]
+    async fn one_checkpoint_is_due_when_the_state_reaches_a_disowned_relays_revocation() {
+        let authority = TestAuthority::new();
+        let dialer = authority.config(Layout::Shared("unused".into())).dialer;
+        authority.relay_met_by(&dialer).await;
+        let relay = dialer.credentials().relays_met();
+        let mut suppliers = Suppliers::new(dialer.credentials().clone());
+        dialer.credentials().revoke(&relay);
+        assert!(suppliers.disown_revoked());
+        let due = [&[][..], &relay, &relay].map(|it| suppliers.note_logged(it));
+        assert_eq!(due, [false, true, false]);
     }
 }
