@@ -14,3 +14,5 @@ The wider oracle then found, at seed 2,486, that older models were not asked abo
 **Tests.** The ledger's `a_change_on_a_ward_of_any_size_is_verified_exactly_if_the_older_model_follows` and `a_block_must_hold_under_any_name_that_an_older_model_has_for_the_permission`. For the last two cases, `a_plain_revocation_is_unverified_if_an_older_model_allows_its_check` and `a_permission_that_the_newest_model_subtracts_must_be_gone_under_older_ones_too`. The oracle's `left_by_pinning` now covers memberships, links and offboardings.
 
 **Cost.** While a laxer model is not retired, more changes are `unverified`: the access that it gives may be on another object than those that the change reached, or may depend on rows.
+
+**Review.** An independent tester of the fix got a false `verified` for a block that the ward subtracts, and not the chart. The comparison forgot at each link that the way there had subtracted the tuple. That is mended, and the first test has such blocks too.

@@ -101,7 +101,8 @@ impl Succession<'_> {
             let same = older.definition(&newest.definitions[via].name);
             same.filter(|&it| self.proof.is_no_narrower([via, it])).map(Some)
         });
-        let mut unvisited = self.step(loss.leaf, first.as_slice(), false)?;
+        let mut unvisited =
+            self.step((loss.leaf, false), first.map(|it| (it, false)).as_slice(), false)?;
         let mut seen = BTreeSet::new();
         let mut suspects = BTreeSet::new();
         while let Some(reached) = unvisited.pop() {
@@ -119,27 +120,34 @@ impl Succession<'_> {
                     && (it.subtracts == loss.is_block
                         || (!is_lost && self.proof.is_no_narrower([definition, it.definition])))
             };
-            let vias =
-                Vec::from_iter(reached.older.iter().filter(is_sure).map(|it| Some(it.definition)));
+            let vias = Vec::from_iter(
+                reached.older.iter().filter(is_sure).map(|it| (Some(it.definition), it.subtracts)),
+            );
             for &(via, label) in leaves.range((Some(definition), 0)..(Some(definition + 1), 0)) {
                 let is_skipped = reached.is_skipped || loss.skips_stored || is_supplied(label);
-                unvisited.extend(self.step(Leaf { label, via }, &vias, is_skipped)?);
+                unvisited.extend(self.step((Leaf { label, via }, subtracts), &vias, is_skipped)?);
             }
         }
         Some(suspects)
     }
 
-    /// Goes through the tuples of `leaf`, which the older model follows to `vias`.
+    /// Goes through the tuples of `leaf`, which the older model follows to `vias`. Each comes with
+    /// whether the way there subtracts the tuple.
     fn step(
         &mut self,
-        leaf: Leaf,
-        vias: &[Option<usize>],
+        (leaf, subtracts): (Leaf, bool),
+        vias: &[(Option<usize>, bool)],
         is_skipped: bool,
     ) -> Option<Vec<Reached>> {
+        let after = |subtracts: bool| {
+            move |it: Reader| Reader { subtracts: it.subtracts != subtracts, ..it }
+        };
         let mut older = BTreeSet::new();
         if let Some(label) = self.plans[1].label(&self.plans[0].labels[leaf.label].name) {
-            for &via in vias {
-                older.extend(self.readers(1, Leaf { label, via })?);
+            for &(via, subtracts) in vias {
+                older.extend(
+                    self.readers(1, Leaf { label, via })?.into_iter().map(after(subtracts)),
+                );
             }
         }
         let readers = self.readers(0, leaf)?;
@@ -147,6 +155,7 @@ impl Succession<'_> {
         Some(
             readers
                 .into_iter()
+                .map(after(subtracts))
                 .map(|reader| Reached { reader, older: older.clone(), is_skipped })
                 .collect(),
         )

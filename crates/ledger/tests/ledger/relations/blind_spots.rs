@@ -328,6 +328,7 @@ fn a_change_on_a_ward_of_any_size_is_verified_exactly_if_the_older_model_follows
     let removal = ("delete_tuple", "user:ana nurse ward:2", "chart#reader: nurse/ward");
     let block =
         ("write_tuple", "user:ana barred ward:2", "chart#reader: treats but out/ward but out/home");
+    let bar = (block.0, block.1, "chart#reader: staff/ward");
     for ((op, tuple, newest), older) in [
         (removal, &["chart#reader: treats"][..]),
         (removal, &["chart#reader: nurse/ward but blocked"]),
@@ -339,10 +340,14 @@ fn a_change_on_a_ward_of_any_size_is_verified_exactly_if_the_older_model_follows
         (block, &["chart#reader: treats but out/ward", "ward#out: barred but nurse"]),
         (block, &["chart#viewer: treats but barred/ward"]),
         (block, &[]),
+        (bar, &["chart#reader: nurse/ward"]),
+        (bar, &["chart#reader: treats"]),
+        (bar, &["chart#reader: staff/ward"]),
     ] {
         for (charts, treats) in [(0, true), (1, false), (1, true), (50, false), (50, true)] {
             let model = |lines| {
-                let common = ["chart#home: [ward]", "ward#out: barred"];
+                let common =
+                    ["chart#home: [ward]", "ward#out: barred", "ward#staff: nurse but barred"];
                 Model::parse(&[&CLINIC[..6], &common, lines].concat()).json()
             };
             let mut node = Node::new();
