@@ -111,7 +111,7 @@ A second reader, a model that wrote none of it, compared the existing tests, the
 Two things changed after that reading. The oracle no longer excuses an alarm on a removal whose names all stand, or on a written tuple that cannot deny. The other loosenings remain.
 The backups that aim at a stage now go to the leader, ahead of the request. Another reader found that their own entries could pass for the stage's, so the test also demands that the backup is within 25 entries of the commit.
 
-## From `58df7cbf` to `7be96e73`
+## From `58df7cbf` to `75bc1af8`
 
 A second reader, a model that wrote none of these changes, compared the existing tests, harnesses, oracle, checker, simulation, mutants, stages and promises by reading, and ran none of them. It leaves out its own `2ab4ac25`, which changes no existing test.
 
@@ -163,3 +163,4 @@ A second reader, a model that wrote none of these changes, compared the existing
 | `a269fd44` | The expected failure about a relay that is called lagging is a plain test. | Stricter. A frozen relay must still be called so. |
 | `4d8eedf2` | `assert_people` takes a former holder with a typed name for somebody. | Deliberate, and still exact. |
 | `7be96e73` | The tests of a scoped server's sessions have the usual leases, and that of a retry after a skip demands that the request applied. | Stricter. Two of them had passed without their fixes. |
+| `75bc1af8` | The test of changes on a ward has 3 more pairs of models. | Stricter. |
