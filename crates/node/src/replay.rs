@@ -3,10 +3,11 @@
 //! The result is another backup. So the new cluster never holds the older state, and no cache can
 //! answer from it.
 
+use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use inforce_api::{Administration, AuditEntry};
+use inforce_api::{Administration, AuditEntry, Change, Name};
 use inforce_audit::{InForceStamp, SharedTrail, TrailWriter};
 use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
 use inforce_protocol::{FoundingRecord, LogPrefix, NodeAddress, Origin, Position};
@@ -34,6 +35,8 @@ pub struct Replay {
 pub struct Omission {
     end: Position,
     directory: Directory,
+    /// The subject of each `revoke_all`, with which a rename gives up a name.
+    vacated: HashSet<Name>,
 }
 
 impl Replay {
@@ -104,12 +107,18 @@ impl Replay {
         mut show: impl FnMut(AuditEntry) -> io::Result<()>,
     ) -> io::Result<Omission> {
         self.flush()?;
+        let mut vacated = HashSet::new();
         while position < self.history().position() {
             let (entries, next) = self.trail.latest().follow(position).map_err(io::Error::other)?;
+            for change in entries.iter().flat_map(|it| &it.changes) {
+                if let Change::RevokeAll { subject } = change {
+                    vacated.insert(subject.clone());
+                }
+            }
             entries.into_iter().try_for_each(&mut show)?;
             position = next;
         }
-        Ok(Omission { end: self.history().position(), directory: self.state.directory })
+        Ok(Omission { end: self.history().position(), directory: self.state.directory, vacated })
     }
 
     /// Appends the entry that records the restore and begins the hold (H2), and makes the backup
@@ -126,7 +135,11 @@ impl Replay {
     ) -> io::Result<(Backup, Plan)> {
         let position = self.unsettled_source().map_or(self.history().position(), |it| it.position);
         if let Some(omission) = omission.filter(|it| it.end > self.history().position()) {
-            self.state.directory.leave_out(&omission.directory, &self.state.ledger);
+            self.state.directory.leave_out(
+                &omission.directory,
+                &omission.vacated,
+                &self.state.ledger,
+            );
         }
         let source = Source { position, unix_ms: complete_until, nodes: self.old_nodes() };
         self.state.source = Some(source.into());

@@ -5,6 +5,7 @@
 //! lock-out of such an id reaches the later name too, and the release takes in the records whose
 //! changes root has repeated.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -48,12 +49,13 @@ impl Later {
 
 impl Directory {
     /// Notes the names that the directory at the `end` of the archive has given since this one.
-    pub fn leave_out(&mut self, end: &Self, ledger: &Ledger) {
+    /// A name that was `vacated` in between may have been given again to the resource that had it.
+    pub fn leave_out(&mut self, end: &Self, vacated: &HashSet<Name>, ledger: &Ledger) {
         let access = Access::new(ledger, Staff::NOBODY, true);
         for (&id, record) in end.records.iter().flatten() {
             let name = &record.subject;
             let was = self.subject(id).cloned();
-            if was.as_ref() != Some(name) {
+            if was.as_ref() != Some(name) || vacated.contains(name) {
                 let needs_handover = self.named(id.kind, name).next().is_none()
                     && self.needs_handover(id.kind, name, true, &access);
                 let later =
@@ -66,7 +68,9 @@ impl Directory {
     /// The old and the new name in each rename that was left out, unless the old one is still in use.
     pub fn left_out_renames(&self) -> impl Iterator<Item = [&Name; 2]> {
         let forgotten = self.left_out.0.iter().filter(|&(&id, _)| self.subject(id).is_none());
-        forgotten.filter_map(|(_, it)| Some([it.was.as_ref()?, &it.record.subject]))
+        forgotten
+            .filter_map(|(_, it)| Some([it.was.as_ref()?, &it.record.subject]))
+            .filter(|[old, new]| old != new)
     }
 
     /// Extends the `outcome` of a deactivation or a deletion to the later name of its user.
@@ -79,7 +83,8 @@ impl Directory {
     ) -> Result<Provisioned, Error> {
         let (Operation::Revise(id, _) | Operation::Delete(id)) = *operation else { return outcome };
         let Some(later) = self.left_out.0.get(&id) else { return outcome };
-        let Some(deactivation) = operation.lock_out().filter(|_| id.kind == Kind::User) else {
+        let is_missed = id.kind == Kind::User && self.subject(id) != Some(&later.record.subject);
+        let Some(deactivation) = operation.lock_out().filter(|_| is_missed) else {
             return outcome.map(|mut it| {
                 if matches!(operation, Operation::Delete(_)) {
                     it.directory.left_out.0.remove(&id);

@@ -72,7 +72,10 @@ impl Undo {
             file.push(json!(judged.unwrap().changes));
             assert!(old.provision(operation));
         }
-        node.state.directory.leave_out(&old.state.directory, &node.state.ledger);
+        let changes = file.iter().flat_map(|it| it.as_array().unwrap());
+        let vacated = changes.filter(|it| it["op"] == "revoke_all");
+        let vacated = vacated.map(|it| name(it["subject"].as_str().unwrap())).collect();
+        node.state.directory.leave_out(&old.state.directory, &vacated, &node.state.ledger);
         assert_eq!(node.act(&Actor::root(), "", Administration::Restore {}), APPLIED);
         node.restart();
         Self { node, file }
@@ -148,4 +151,51 @@ fn known_issue_an_undo_hides_a_new_user_whom_no_fact_mentions() {
     let [ana, bo] = [(); 2].map(|()| Id::random(Kind::User));
     let node = Undo::of(ana, &[Operation::Create(bo, called("bo"))]).repeat_and_release();
     assert!(node.state.directory.subject(bo).is_some(), "the provider cannot read its user");
+}
+
+#[test]
+fn a_provider_locks_out_a_user_whom_it_renamed_and_renamed_back_in_what_was_left_out() {
+    let ana = Id::random(Kind::User);
+    let renames = ["berg", "ana.ruiz"].map(|it| Operation::Revise(ana, called(it)));
+    let delete = Operation::Delete(ana);
+    for lockout in [delete.lock_out().unwrap(), delete] {
+        for repeated in [0, 2] {
+            let mut undo = Undo::of(ana, &renames);
+            undo.file.truncate(repeated);
+            let mut node = undo.repeat_and_release();
+            assert!(node.allows("ana.ruiz"));
+            assert!(node.provision(&lockout), "the provider has lost its user: {lockout:?}");
+            assert!(!node.allows("ana.ruiz"), "{lockout:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a change of title locks her out")]
+fn known_issue_an_undo_leaves_a_reactivated_user_inactive_in_the_directory() {
+    let ana = Id::random(Kind::User);
+    let mut undo = Undo::of(ana, &[]);
+    assert!(undo.node.provision(&Operation::Delete(ana).lock_out().unwrap()));
+    let mut node = undo.repeat_and_release();
+    assert_eq!(node.act(&Actor::root(), "", Administration::Restore {}), APPLIED);
+    let back = json!([{"op": "leave", "subject": "ana.ruiz", "group": "scim/deactivated"}]);
+    let mut node = Undo { node, file: vec![back] }.repeat_and_release();
+    assert!(node.allows("ana.ruiz"));
+    let titled = document(Kind::User, json!({"userName": "ana.ruiz", "title": "nurse"}));
+    assert!(node.provision(&Operation::Revise(ana, titled)));
+    assert!(node.allows("ana.ruiz"), "a change of title locks her out");
+}
+
+#[test]
+#[should_panic(expected = "the release does not know her middle name")]
+fn known_issue_an_undo_carries_no_lockout_from_a_name_between_two_renames() {
+    let ana = Id::random(Kind::User);
+    let renames = ["middle", "berg"].map(|it| Operation::Revise(ana, called(it)));
+    let Undo { mut node, file } = Undo::of(ana, &renames);
+    for (id, changes) in ["one", "two"].into_iter().zip(file) {
+        assert_eq!(node.write(&Actor::root(), id, changes), APPLIED);
+    }
+    let is_carried = |old| node.state.directory.left_out_renames().any(|it| *it[0] == name(old));
+    assert!(is_carried("ana.ruiz"));
+    assert!(is_carried("middle"), "the release does not know her middle name");
 }
