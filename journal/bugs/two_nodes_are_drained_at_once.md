@@ -14,5 +14,6 @@ We did not put the claim in the log. It would then need an entry to end it, and 
 **Cost.** A drain takes 0.3 s longer. Somebody who drains one node and then wants another waits for 5 minutes, or passes `--force`.
 
 **Review.** The first fix took 1 s of silence for a restart, so a tester lost the claim by stalling the drained node for 1.3 s. It was also lost if the node that drove the drain restarted. Silence now ends no claim, and the drained node repeats a claim that it has heard of for as long as that lasts.
+The next tester drained a node while it was frozen, which left no claim. The claim now names the process that was heard last, as `the_drain_of_a_stalled_node_counts_once_it_is_back` shows. A node that has never heard the drained one still makes none.
 
 **Changed test.** `refusals_as_each_node_fails` used a drain to wait for the caches, and then only froze that node, which is the very sequence that must now wait. It waits until an earlier drain is all that is in the way, and then forces the drain.

@@ -104,6 +104,11 @@ impl Peers {
         self.service_of(&node).is_some_and(|it| it.run != run)
     }
 
+    /// The process of `node` that was heard last. If it is silent, it may yet come back.
+    pub(crate) fn last_process(&self, node: NodeName) -> Option<Drained> {
+        self.services.lock().get(&node).map(|(_, it)| Drained { node, run: it.run })
+    }
+
     /// Notes what `peer` has just said that it is doing.
     pub(crate) fn hear(&self, peer: NodeName, service: Service) {
         if service.drained.is_some_and(|it| it.run == self.run) {

@@ -66,9 +66,10 @@ impl RosterDriver<'_> {
     fn alone(&self, &Drain { node, force }: &Drain, view: &View, step: Step) -> Step {
         let mut own = self.reader.peers.drain.lock();
         let drained = view.services.get(&node).map(|it| Drained { node, run: it.run });
+        let drained = drained.or_else(|| self.reader.peers.last_process(node));
         if step == Step::Done {
             // This drain does without that node, which may have left for good.
-            own.current(boottime(), |it| !view.services.contains_key(&it.node));
+            own.current(boottime(), |it| it.node != node && !view.services.contains_key(&it.node));
         }
         match (step, drained) {
             (Step::Done, Some(drained)) if !own.claim(drained, boottime()) && !force => {

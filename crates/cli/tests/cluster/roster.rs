@@ -184,6 +184,29 @@ async fn a_drain_outlasts_a_stall_of_its_node_and_a_restart_of_the_node_that_dro
 }
 
 #[tokio::test]
+async fn the_drain_of_a_stalled_node_counts_once_it_is_back() {
+    let cluster = Cluster::start(0).await;
+    let nodes = cluster.nodes();
+    let drain = async |node: usize| {
+        let drain = Drain { node: nodes[node].address.name, force: false };
+        let progress = cluster.client.only(0).drain(&drain).await;
+        progress.map_or_else(|error| Some(error.to_string()), |it| it.waiting_for)
+    };
+    // Ten heartbeats.
+    sleep(Duration::from_secs(1)).await;
+    nodes[1].freeze();
+    sleep(Duration::from_secs(2)).await;
+    eventually("the first is done", async || drain(1).await.is_none()).await;
+    nodes[1].thaw();
+    eventually("the second waits for it", async || {
+        drain(2).await.expect("two nodes are drained at once").contains("which has been drained")
+    })
+    .await;
+    nodes[1].restart().unwrap();
+    eventually("the second is done", async || drain(2).await.is_none()).await;
+}
+
+#[tokio::test]
 async fn a_leader_that_is_frozen_or_cut_off_is_replaced_and_comes_back_as_a_follower() {
     let cluster = Cluster::start_with(|config| {
         config.servers = 2;
