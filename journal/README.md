@@ -141,6 +141,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The console](console.md) | The console shows a write's own stages, and says "done" only when the write is in force. | stands |
 | [One person, several spellings](people.md) | Whatever denies one spelling of a provider's user denies all. | stands |
 | [Starved requests](starved-requests.md) | A large request is one entry once 10 of its plans are spoilt. | stands |
+| [One link to a node for every cache of a site](lifelines.md) | A cache asks that node once its site's next lease is overdue. | stands |
 
 ## Security
 

@@ -182,3 +182,15 @@ That data has no provider's users, so a check of somebody with several spellings
 | A node and its snapshots keep up to about 500,000 hashes of names that have gone. This and the next came after `d4bc52b0`. | [names of nobody](name_of_nobody_is_verified.md) |
 | A receipt judges older models too, within one more budget. | [pinned models](pinned_model_keeps_verified_access.md) |
 | A drain takes 0.3 s longer. | [drains](two_nodes_are_drained_at_once.md) |
+| Each cache of a site keeps one link to a node, and probes it once a second. | [lifelines](../lifelines.md) |
+| A relay whose clock stood still for over 1 s gets empty leases for 500 ms, in which its servers' checks wait for a round trip. | [returning sites](returning_site_delays_writes_again.md) |
+| A snapshot keeps the directory's records that a restore left out, and a release takes time for each. | [undoing](undo_renames_a_leaver_back_in.md) |
+| The archiver spends up to 5% of its time rereading. | [damage](archive_damage_goes_unseen.md) |
+| Each entry looks up the rights of operators who have unexpired enrolment tokens. | [enrolment](ended_enrolment_token_returns.md) |
+| A relay's revocation reloads its site, whose checks are refused if that takes over 5 s. The checkpoint has a new format. | [forgeries](forgery_outlasts_a_relays_revocation.md) |
+| A founding record whose signer has expired retires no old node. | [expired keys](expired_key_retires_the_cluster.md) |
+| Beside an unheard server with holds, a binding, an unbinding or a store's deletion may take 1.25 s more. | [scoped holds](unbinding_outruns_scoped_holds.md) |
+| A write that bears on over about 500 holds of one server waits up to 1.7 s for their checks. | [many holds](holds_crowd_a_server.md) |
+| The retry of a write that had applied takes a second entry, and waits for it. | [skips](skip_moves_a_request_to_its_retry.md) |
+| A copy is unavailable until its import ends. The export of a store that can have blocks names all the provider's users. | [imports](half-an-import-lifts-a-block-on-rows.md) |
+| For a provider's user, a filter calls `lower` on a column of blocked users. Audit volumes have a new format. | [filters](plan_misses_a_spelling.md), [the trail](trail_misses_other_spellings.md) |
