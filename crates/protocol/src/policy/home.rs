@@ -252,6 +252,7 @@ impl Homes {
             self.busy_until = now + FALSE_ALARM_LASTS;
         }
         let Some(lease) = grant.lease.or(grant.partial) else { return };
+        let lease = crate::Lease { length: lease.length.min(crate::MAX_LEASE), ..lease };
         // The cache's clock may run a tenth faster than the one by which the relay waits.
         contact.owed_until = contact.owed_until.max(now + lease.length + lease.length / 4);
         // Only the answer to a request for a lease announces the next turn.
