@@ -164,3 +164,10 @@ A second reader, a model that wrote none of these changes, compared the existing
 | `4d8eedf2` | `assert_people` takes a former holder with a typed name for somebody. | Deliberate, and still exact. |
 | `7be96e73` | The tests of a scoped server's sessions have the usual leases, and that of a retry after a skip demands that the request applied. | Stricter. Two of them had passed without their fixes. |
 | `75bc1af8` | The test of changes on a ward has 3 more pairs of models. | Stricter. |
+
+## After that reading
+
+No second reader has seen these.
+
+- The test of 150 rounds has its old count again, as the reader advised: at least 136 of its writes must be exact.
+- `an_operator_who_is_locked_out_cannot_enrol_a_server_with_a_token_from_before` demanded that a token work again once its issuer is resumed, which is [a mended bug](../ended_enrolment_token_returns.md). It now demands the refusal, and that her new tokens work until she is dismissed.

@@ -492,13 +492,18 @@ async fn revoking_a_misspelt_server_is_an_error() {
 async fn an_operator_who_is_locked_out_cannot_enrol_a_server_with_a_token_from_before() {
     let cluster = Cluster::start(0).await;
     let eve = cluster.appoint("eve", "--operate").await;
-    let minting = cluster.inforce("cert tokens web-1 web-2 web-3 --out tokens");
-    minting.env("INFORCE_TOKEN", eve).run().await.succeeded();
+    let mint = async |servers| {
+        let minting = cluster.inforce(&format!("cert tokens {servers} --out tokens"));
+        minting.env("INFORCE_TOKEN", &eve).run().await.succeeded();
+    };
+    mint("web-1 web-2").await;
     cluster.enrol("web-1", "web-1", 0).await.succeeded();
     cluster.inforce("suspend eve").run().await.succeeded();
     cluster.enrol("web-2", "web-2", 0).await.ended(1, "no unused token");
     cluster.inforce("resume eve").run().await.succeeded();
-    cluster.enrol("web-2", "web-2", 1).await.succeeded();
+    cluster.enrol("web-2", "web-2", 1).await.ended(1, "no unused token");
+    mint("web-3 web-4").await;
+    cluster.enrol("web-4", "web-4", 1).await.succeeded();
     cluster.inforce("admin dismiss eve").run().await.succeeded();
     cluster.enrol("web-3", "web-3", 0).await.ended(1, "no unused token");
     // A server that has enrolled no longer depends on her.

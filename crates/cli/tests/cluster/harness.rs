@@ -26,7 +26,7 @@ use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 pub(crate) use self::command::{Inforce, Ran, inforce};
 pub(crate) use self::leases::{
-    LEASE, clock, lease_flag, lease_if_fixed, leases_are_fixed, with_exact_counts,
+    Counts, LEASE, clock, lease_flag, lease_if_fixed, leases_are_fixed, with_exact_counts,
 };
 pub(crate) use self::shell::Shell;
 pub(crate) use self::transcript::{Page, Transcript};
