@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 24 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 337 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 25 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 377 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
 
@@ -105,7 +105,7 @@ A check allowed what had been revoked, had expired, or was never so.
 | [`skip` dropped an entry that servers could have used, without `--accept-loss`](skip_calls_a_used_entry_unused.md) | mended |
 | [A provider's deactivation returned while a held session was open](deactivation_outruns_its_holds.md) | mended |
 | [A server that had enrolled again never heard of a restore](enrolled_server_misses_restore.md) | mended |
-| [A receipt does not mention an open session whose hold had lapsed](lapsed_hold_gets_a_clean_receipt.md) | **open** |
+| [A receipt does not mention an open session whose hold had lapsed](lapsed_hold_gets_a_clean_receipt.md) | mended |
 | [A retry through OpenFGA's API returned while the session that it had revoked was open](openfga_retry_outruns_the_hold.md) | mended |
 | [A relay that had been paused could pass on a late clock](paused_relay_passes_a_late_clock.md) | mended |
 | [After a plain excuse, the token of a lost revocation passed](plain_excuse_honours_lost_token.md) | mended |
@@ -113,7 +113,7 @@ A check allowed what had been revoked, had expired, or was never so.
 | [A signal parted a command from its hold](signal_frees_held_command.md) | mended |
 | [A staged request stored a grant that had expired before its commit](staged_grant_outlives_its_commit.md) | mended |
 | [A server that was away during a restore answered from the old nodes](stalled_server_misses_restore.md) | mended |
-| [Unbinding or deleting a bound store does not wait for a scoped server's sessions](unbinding_outruns_scoped_holds.md) | **open** |
+| [Unbinding or deleting a bound store does not wait for a scoped server's sessions](unbinding_outruns_scoped_holds.md) | mended |
 
 ## Security
 
@@ -154,12 +154,13 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [A refused rename told the identity provider one of the person's tuples](provider_reads_tuples.md) | mended |
 | [An administrator who was spelt in another case outlasted her user](admin_in_other_case_outlasts_user.md) | mended |
 | [A deleted administrator's token worked again once a newcomer had her name](deleted_admin_comes_back.md) | mended |
-| [An enrolment token that had ended works again when its issuer is resumed](ended_enrolment_token_returns.md) | **open** |
+| [An enrolment token that had ended works again when its issuer is resumed](ended_enrolment_token_returns.md) | mended |
 | [One revocation by a store's owner stopped every node, and her other receipts were false](owners_receipt_stops_every_node.md) | mended |
 | [After a restore, revoking a server let its newer key in](revoking_a_server_lets_it_in.md) | mended |
 | [A worker that ran as root answered from the region of whoever came first to `/dev/shm`](root-worker-believes-first-comer.md) | mended |
 | [A scoped administrator reached other stores through the right to break the glass](scope_spreads_the_glass.md) | mended |
 | [An administrator can stay locked out although her user is active](active_users_admin_stays_locked_out.md) | **open** |
+| [An enrolment token ends when its issuer's expired token is replaced](enrolment_token_ends_with_an_expired_credential.md) | **open** |
 
 ## Wrong answers
 
@@ -217,8 +218,8 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [Cerbos's form lost the block on a chart with a large id](cerbos-form-lists-blocked-row.md) | mended |
 | [A deactivation missed the lower case of a name with an ß](deactivation_misses_lower_case.md) | mended |
 | [Django listed a chart by a row that its queryset leaves out](django-lists-by-a-former-row.md) | mended |
-| [A store cannot be copied if one person's blocks have different conditions](export_cannot_be_imported.md) | **open** |
-| [Half an import lifts a block on access that comes from a link](half-an-import-lifts-a-block-on-rows.md) | **open** |
+| [A store cannot be copied if one person's blocks have different conditions](export_cannot_be_imported.md) | mended |
+| [Half an import lifts a block on access that comes from a link](half-an-import-lifts-a-block-on-rows.md) | mended |
 | [A command whose only argument was a name such as -h exited with 0](help_passes_for_success.md) | mended |
 | [An import deleted a standing block, and any write shortened one in silence](import_shortens_a_block.md) | mended |
 | [An import took a tombstone for a live tuple](import_takes_a_tombstone_for_a_tuple.md) | mended |
@@ -241,7 +242,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [After a restore, a provider's group could put people under a name that had gone elsewhere](restored_group_keeps_lost_name.md) | mended |
 | [A SCIM removal with an empty list got a 204, and removed nobody](scim-removal-with-empty-list.md) | mended |
 | [A SCIM search with `Filter` found everybody](scim-search-ignores-its-filter.md) | mended |
-| [A skip changes an earlier entry's `in_force_by`](skip_changes_in_force_by.md) | **open** |
+| [A skip changes an earlier entry's `in_force_by`](skip_changes_in_force_by.md) | mended |
 | [Sound sign-in tokens in rare forms were refused as forged](sound_tokens_are_refused.md) | mended |
 | [`unknown_subject` let a name pass whose last fact had gone](spare_name_counts_as_known.md) | mended |
 | [A search that joined a chart's teams escaped one team's block](sqlalchemy-join-escapes-block.md) | mended |
@@ -263,14 +264,46 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [Plans, lists and copies missed the provider's own spelling of a blocked user](providers_spelling_is_unknown.md) | mended |
 | [A block on a group can deny somebody whom the provider took out of it earlier](removal_leaves_needless_tombstone.md) | **open** |
 | [A provider's rename lifted blocks that an application's rows supply](rename_lifts_block_on_rows.md) | mended |
-| [A rename lifts a block that had followed `user:ana` out of a group](rename_sheds_typed_tombstone.md) | **open** |
+| [A rename lifts a block that had followed `user:ana` out of a group](rename_sheds_typed_tombstone.md) | mended |
 | [A removal was verified while an application's rows still gave the access](rows_keep_verified_access.md) | mended |
 | [A SCIM search whose `=` was encoded found everybody](scim_search_with_encoded_equals.md) | mended |
 | [A skip moved an offboarding ahead of a grant that it had removed](skip_moves_an_offboarding.md) | mended |
 | [SQLAlchemy listed every chart if a `many` value came from a joined table](sqlalchemy_unties_the_row.md) | mended |
-| [A former or mistaken name can still pass for somebody's](former_name_vouches_for_itself.md) | **open** |
-| [A change can be verified while a pinned model allows by another way](pinned_model_is_asked_too_little.md) | **open** |
-| [Some sound offboardings and blocks are unverified](sound_changes_are_unverified.md) | **open** |
+| [A former or mistaken name can still pass for somebody's](former_name_vouches_for_itself.md) | mended |
+| [A change can be verified while a pinned model allows by another way](pinned_model_is_asked_too_little.md) | mended |
+| [Some sound offboardings and blocks are unverified](sound_changes_are_unverified.md) | mended |
+| [Nothing looked for damage in the archive before a restore needed it](archive_damage_goes_unseen.md) | mended |
+| [After `amend`, the console could not show the audit trail](console_fails_on_an_amendment.md) | mended |
+| [No backup bridged damage in the archive's file that was being written](damage_in_the_open_archive_file.md) | mended |
+| [A session that outlasts its grant's expiry is in no receipt](expired_hold_gets_a_clean_receipt.md) | **open** |
+| [A node's key could retire the cluster after its certificate had expired](expired_key_retires_the_cluster.md) | mended |
+| [A silent cache could delay a write by a little more than its fixed lease](held_request_lengthens_a_fixed_lease.md) | mended |
+| [Late grants sent a cache to a node that it knew to be slow](late_grant_sends_cache_to_slow_node.md) | mended |
+| [A migration left out a block that OpenFGA obeys](migration_leaves_out_a_block.md) | mended |
+| [A change of the roster went ahead although a server could not reach the new node](moving_cache_is_not_counted.md) | mended |
+| [Node's SDK dropped options that a call does not have](node_drops_unknown_options.md) | mended |
+| [Rows that have a renamed group's old name may not block its new members](old_group_name_spares_newcomers.md) | **open** |
+| [One overdue grant held up every check of a handle with no agent](overdue_expiry_holds_up_other_checks.md) | mended |
+| [A large request that was overtaken 10 times holds up other writes](overtaken_request_holds_the_log.md) | **open** |
+| [Two receipts took longer than their budget](receipts_outrun_their_budget.md) | mended |
+| [A region's directory came back with the wrong mode](region_directory_loses_its_mode.md) | mended |
+| [A release read a segment of the trail once for each request of the hold](release_rereads_a_segment.md) | mended |
+| [A change of binding ends every session on a scoped server](reload_ends_every_hold.md) | **open** |
+| [Renaming a patient lifted the blocks that she had put on others](rename_lifts_a_patients_blocks.md) | mended |
+| [Agents could not renew their certificates once their seeds had been replaced](renewal_dials_replaced_nodes.md) | mended |
+| [A revoked certificate works at a member that has not heard of the revocation](revocation_is_unheard.md) | **open** |
+| [A model's rollback waited for large requests of plain grants](rollback_waits_for_unrelated_stages.md) | **open** |
+| [After a skip, a renamed user was no person](skip_forgets_a_person.md) | mended |
+| [A skip moved a request to its retry](skip_moves_a_request_to_its_retry.md) | **open** |
+| [A stale fact makes a renamed user's old name somebody's again](stale_fact_revives_an_old_name.md) | **open** |
+| [After an undo, the provider could not lock out a user whom it had renamed and renamed back](undo_forgets_a_user_renamed_back.md) | mended |
+| [After an undo, the provider cannot read a new user whom no fact mentions](undo_hides_an_unmentioned_user.md) | **open** |
+| [After an undo, a change of title locks a user out, and adding a member does nothing](undo_leaves_the_directory_behind.md) | **open** |
+| [An undo could not be released until those who had been let back in were locked out again](undo_offboards_again.md) | mended |
+| [`apply` refused a left-out file in which the provider took somebody out of a blocked group](undo_refuses_a_providers_removal.md) | mended |
+| [An undo put the provider's newer users out of its reach, and let a renamed leaver in](undo_renames_a_leaver_back_in.md) | mended |
+| [The release carries a lock-out across a rename only from the name in the restored state](undo_renames_past_a_suspension.md) | **open** |
+| [Any writer can fill the nodes' disks](writer_fills_the_disks.md) | **open** |
 
 ## Crashes and hangs
 
@@ -306,7 +339,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [Whoever had an expired token could use up its holder's rate](dead_token_starves_provider.md) | mended |
 | [A server that was far behind ran up a debt that it could never repay](catching_up_never_ends.md) | mended |
 | [A range that took over 30 s to send was never delivered](long_range_never_arrives.md) | mended |
-| [A slow server changed feeders in the middle of a range, for ever](slow_server_restarts_its_range.md) | mended |
+| [A slow server changed feeders in the middle of a range, for ever](slow_server_restarts_its_range.md) | **open** |
 | [A distant server never left a feeder that had frozen](distant_server_keeps_frozen_feeder.md) | mended |
 | [A hung disk under the checkpoint made an agent refuse](hung_disk_stops_agent.md) | mended |
 | [An agent that started on a hung disk never answered](hung_disk_stops_a_start.md) | mended |
@@ -339,6 +372,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [One plan took an agent to 1.2 GB](plan-fills-the-agent.md) | mended |
 | [A stream of removals starved a large request, and every grant waited with it](removals_starve_an_offboarding.md) | mended |
 | [A change that was noted twice at one position could stop every node](repeats_table_panics.md) | mended |
+| [A grant of a huge length made a cache panic](huge_lease_panics_a_cache.md) | mended |
 
 ## Time and recovery
 
@@ -394,7 +428,7 @@ A promise about time or recovery was broken.
 | [A server that was near only its feeder refused for seconds when that node froze](near_feeder_hides_distance.md) | mended |
 | [A near cache whose first replies were slow kept a long lease for 10 s](slow_start_passes_for_distance.md) | mended |
 | [A cache that could send but not receive could delay a write by 1.25 leases](deaf_cache_outlasts_a_lease.md) | mended |
-| [The lease that `status` showed was shorter than the one that a write waited for](lease_outlasts_its_renewal.md) | mended |
+| [The lease that `status` showed was shorter than the one that a write waited for](lease_outlasts_its_renewal.md) | **open** |
 | [A distant cache chose no feeder until it had missed a write](distant_cache_finds_no_feeder.md) | mended |
 | [A warning could send a cache to a node that it knew to be slow](warned_cache_turns_to_slow_node.md) | mended |
 | [A client with a short timeout kept asking a node that had been removed](client_stays_with_removed_node.md) | mended |
@@ -411,7 +445,7 @@ A promise about time or recovery was broken.
 | [An audit segment on a bad sector was never fetched again](unreadable_segment_is_not_mended.md) | mended |
 | [After a mass expiry, a change to a model gets a 503 until the sweep is over](mass_expiry_delays_models.md) | no bug. The refusal is documented and retryable, changes nothing, and ends by itself. |
 | [A forced `init` that began as its nodes came up did not listen, and servers refused until a release](founding_does_not_listen.md) | mended |
-| [`status` and `doctor` call a healthy relay lagging](busy_relay_is_called_lagging.md) | **open** |
+| [`status` and `doctor` call a healthy relay lagging](busy_relay_is_called_lagging.md) | mended |
 | [A distant site refuses checks when all its relays fall silent](distant_site_refuses_without_relays.md) | **open** |
 | [A held script's job was killed without SIGTERM](held_job_gets_no_sigterm.md) | mended |
 | [One application's holds can cost the others on its server](holds_crowd_a_server.md) | **open** |
@@ -419,12 +453,19 @@ A promise about time or recovery was broken.
 | [A muted server answered for longer than its adaptive lease](muted_server_outlasts_an_adaptive_lease.md) | mended |
 | [A page of 450 checks with links failed, and then plain checks did](page-of-links-shuns-neighbours.md) | mended |
 | [A worker that had been paused refused a check on a healthy server](paused-worker-refuses.md) | mended |
-| [A server that starts beside relays that cannot serve does not turn to the nodes](restarted_agent_shuns_the_nodes.md) | **open** |
-| [A site that returns delays writes a second time](returning_site_delays_writes_again.md) | **open** |
+| [A server that starts beside relays that cannot serve does not turn to the nodes](restarted_agent_shuns_the_nodes.md) | mended |
+| [A site that returns delays writes a second time](returning_site_delays_writes_again.md) | mended |
 | [A scoped relay that loads afresh makes its servers reload too](scoped_relay_reloads_its_servers.md) | **open** |
-| [Nodes that are cut off from each other end every held session](split_nodes_end_every_hold.md) | **open** |
-| [Two nodes of three could be drained at once](two_nodes_are_drained_at_once.md) | **open** |
+| [Nodes that are cut off from each other end every held session](split_nodes_end_every_hold.md) | mended |
+| [Two nodes of three could be drained at once](two_nodes_are_drained_at_once.md) | mended |
 | [Behind the example for nginx, a large upload got a 503 for ever](upload_looks_like_a_refusal.md) | mended |
+| [What a stolen relay had forged outlasted its revocation](forgery_outlasts_a_relays_revocation.md) | mended |
+| [A large site refused while its relays were cut off from the nodes](large_site_refuses_in_shifts.md) | mended |
+| [A server can refuse if its one node fails together with its relays](lifeline_fails_with_the_relays.md) | **open** |
+| [Revoking a site's last relay blocked its checks for about 3 s](load_waits_for_revoked_relays.md) | mended |
+| [While a revoked relay ran, each restart of an agent discarded its checkpoint](revoked_relay_taints_every_restart.md) | mended |
+| [Behind a distant relay without a clock, a slow cache delayed every write](slow_cache_behind_a_clockless_relay.md) | mended |
+| [`status` and `doctor` called a relay current although it had no state](stateless_relay_is_called_current.md) | mended |
 
 ## Changed tests
 

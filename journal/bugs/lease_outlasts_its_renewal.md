@@ -1,6 +1,6 @@
 # The lease that `status` showed was shorter than the one that a write waited for
 
-State: mended.
+State: open, in part.
 
 **This changes which lease is reported, and no write waits less for it.** A server that is cut off just after a burst still holds writes up for as much as 500 ms.
 

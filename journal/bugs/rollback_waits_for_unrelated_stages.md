@@ -1,6 +1,6 @@
 # A model's rollback waited for large requests of plain grants
 
-State: mended.
+State: open, in part.
 
 **How it showed.** An independent tester of the core had two clients send 250,000 plain grants or revocations at a time. On shared cores, the rollback of a model that they never touched took up to 2.6 s.
 

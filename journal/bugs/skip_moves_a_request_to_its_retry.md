@@ -1,6 +1,6 @@
 # A skip moved a request to its retry
 
-State: mended. No release had it.
+State: open, in part.
 
 **How it showed.** The developer of [the rule for attempts](skip_moves_an_offboarding.md) found it by reading. A request grants, a later one revokes, and the first is sent again. If a skip made the first need more fuel, the grant was back.
 

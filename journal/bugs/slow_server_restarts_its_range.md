@@ -1,6 +1,6 @@
 # A slow server changed feeders in the middle of a range, for ever
 
-State: mended.
+State: open, in part.
 
 **How it showed.** A server got 300 kB a second, and one request brought 3 MB. After 62 s it had been sent 19 MB, and still refused.
 
