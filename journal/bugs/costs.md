@@ -164,6 +164,17 @@ The commands were `inforce-lab bench models grants hospital --tuples 200000 --ro
 | a write's wait, p50 in ms | 3.68, 3.67, 3.49 | 3.42, 3.44, 3.38 |
 | the longest wait | 10.0, 7.81, 7.30 | 11.7, 10.8, 7.06 |
 
+`13a3351c` then ran against 0.2 in the same way. A check took 3 to 20% longer at the median in each pair of runs, and the two commands together took 7% longer.
+
+| each run | 0.2 | `13a3351c` |
+| --- | --- | --- |
+| a check of a grant, p50 in ns | 401, 411, 591 | 441, 431, 711 |
+| the same, p99 | 692, 791, 972 | 962, 831, 1,120 |
+| a check under the hospital's model, p50 in µs | 2.25, 2.29, 2.54 | 2.38, 2.35, 2.62 |
+| the same, p99 | 5.52, 5.22, 7.00 | 7.07, 5.77, 7.37 |
+| a write's wait, p50 in ms | 3.75, 3.62, 3.79 | 3.37, 3.56, 3.54 |
+| the longest wait | 9.83, 9.41, 9.45 | 13.6, 10.1, 8.34 |
+
 That data has no provider's users, so a check of somebody with several spellings was not timed. Nor were these:
 
 | cost | fix |

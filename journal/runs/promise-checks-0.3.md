@@ -130,3 +130,13 @@ In seeds 1 to 4 it ignored `waiting_for`, and so abandoned roster commands halfw
 | mesh 6 | 3 | steady | 4 | pass, likewise |
 | deposed | 3 | auto | 0 | 304 questions to 8 deposed leaders, of which 16 were malformed, and 8 later pages of long lists. **8 searches of the trail were flagged**, apparently by too loose a pattern: the one that was compared, at 321, came after the grant, at 318 or before. Nothing else was stale |
 | keys | 3 | steady | 0 | pass: 11,603 retries across 19 kills, some with emptied disks |
+
+## Runs of the tests, from 58df7cbf
+
+| commit | run | result |
+| --- | --- | --- |
+| 58df7cbf | CI, on another machine | **3 tests failed**: [two receipts](../bugs/receipts_outrun_their_budget.md) and [a directory](../bugs/region_directory_loses_its_mode.md) |
+| 58df7cbf | 615 cluster tests, 3 times, 8 at once on 4 crowded cores | **3 failed**: [a change of the roster](../bugs/moving_cache_is_not_counted.md), a test that compared progress lines, and the test of the largest request |
+| 09d5ba19 | that last test, 5 times on the same cores | **4 failed**, with refusals or a timeout. CI gives it 3 cores. Not traced |
+| 50413a1f | CI, at a load of up to 150, stopped after 32 minutes | **5 stages of `verify` failed.** In 4 the machine stalled so often that no check was owed an answer. `verify-large` broke `Wait`, as did its rerun under that load, which was not traced. One test of the benchmark timed out |
+| a66c0c03, with the next fix of drains | 2,134 Rust tests | **1 failed**, which demanded a mended bug of enrolment tokens |
