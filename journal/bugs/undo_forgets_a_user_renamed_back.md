@@ -6,7 +6,7 @@ State: mended.
 
 **Cause.** The restore remembered a record only if its last name differed from its first. But repeating the first rename made the directory forget the record in any case.
 
-**Fix.** The restore also remembers each record whose last name was the subject of a `revoke_all` in what it left out, which is how a rename gives up a name. The release then takes it back in like any other.
+**Fix.** The restore also remembers each record whose last name was the subject of a `revoke_all` in what it left out, which is how a rename gives up a name. The release then takes it back in like any other. [A line for each rename](../undoing.md) has since replaced that.
 
 **Test.** `a_provider_locks_out_a_user_whom_it_renamed_and_renamed_back_in_what_was_left_out`, in the crate `state`.
 

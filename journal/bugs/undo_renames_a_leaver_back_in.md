@@ -17,4 +17,4 @@ State: mended.
 
 **Cost.** A snapshot has one more field. The release's entry takes time for each record that it takes in.
 
-**What remains.** [A new user whom no fact mentions](undo_hides_an_unmentioned_user.md) stays out of the directory. Nothing can know of a rename that no archive holds.
+**What remains.** Nothing can know of a rename that no archive holds. The release's guesses have given way to [lines in the file](../undoing.md).

@@ -37,6 +37,7 @@ const LISTED: &[(&str, usize)] = &[
     ("cli/cluster disks::histories::", 1),
     ("cli/cluster foundings::", 1),
     ("cli/cluster archives::", 1),
+    ("cli/cluster undoing::", 1),
     ("cli/cluster ", 1),
     ("log/cluster ", 1),
 ];

@@ -4,16 +4,16 @@
 //! lock-out that the hold has taken, but apply after it. So the lock-out must be the last word on its
 //! subject when the hold ends.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use inforce_api::{
     Administration, AuditEntry, AuditOutcome, AuditPage, AuditQuery, Change, DEACTIVATED, Name,
     PageSize, Problem, ProblemKind, RequestId,
 };
-use inforce_ledger::also_covered;
+use inforce_ledger::{Op, also_covered, fold_subject};
 use inforce_protocol::Position;
 use inforce_rights::ROOT_ACTOR;
-use inforce_scim::Operation;
+use inforce_scim::{Id, Naming, Operation};
 use inforce_state::State;
 
 /// The lock-outs that one refusal spells out.
@@ -43,12 +43,14 @@ enum LastWord {
 pub(crate) struct Review {
     /// Where the history that was in service ends, or zero if that is not known.
     source: Position,
-    /// The provider's renames that were left out, by the old name.
-    renames: HashMap<String, Name>,
-    /// Those that root has repeated in the entries read so far.
-    renamed: HashMap<String, Name>,
-    /// The locks that those new names must be under.
+    /// The last name that root's repeats have given to each of the provider's users and groups.
+    last_names: BTreeMap<Id, Name>,
+    /// Who has given up each name, in any case, in the entries read so far.
+    former_holders: HashMap<String, BTreeSet<Id>>,
+    /// The locks that their last names must be under.
     carried: Vec<(Lock, Name)>,
+    /// Whom root has let back in, folded: that ends the deactivation of every spelling.
+    reactivated: HashSet<String>,
     last_words: HashMap<(Lock, String), LastWord>,
     lifted: Vec<Change>,
 }
@@ -61,6 +63,11 @@ pub fn id_of_repeat() -> RequestId {
 /// Whether `entry` stands for a request of the identity provider.
 pub fn is_providers(entry: &AuditEntry) -> bool {
     entry.reason.as_ref().is_some_and(|it| Operation::is_reason(it))
+}
+
+/// Whether `entry` repeats a request that a restore has left out.
+pub fn is_repeat(entry: &AuditEntry) -> bool {
+    entry.actor.as_str() == ROOT_ACTOR && entry.id.as_ref().is_some_and(|it| it.starts_with(REPEAT))
 }
 
 /// Refuses a release, unless nothing is `lifted`.
@@ -83,10 +90,7 @@ pub(crate) fn admit_release(lifted: &[Change]) -> Result<(), Problem> {
 impl Review {
     pub(crate) fn of(state: &State) -> Self {
         let source = state.unsettled_source().unwrap_or_default();
-        let mut review = Self { source: source.position, ..Self::default() };
-        let renames = state.directory.left_out_renames();
-        review.renames.extend(renames.map(|[old, new]| (subject_of(old), new.clone())));
-        review
+        Self { source: source.position, ..Self::default() }
     }
 
     /// The lock-outs of the hold that a later request has undone. A hold goes on through a restore
@@ -122,34 +126,66 @@ impl Review {
     }
 
     fn read(&mut self, entry: &AuditEntry) {
-        let is_providers = is_providers(entry);
         // A file's next request may end a lock-out that is itself a repeat.
-        let is_repeat = entry.actor.as_str() == ROOT_ACTOR
-            && entry.id.as_ref().is_some_and(|it| it.starts_with(REPEAT));
-        let changes = entry.changes.iter().rev().filter(|_| !is_repeat);
-        for (lock, change) in changes.filter_map(|it| Some((locked(it)?, it))) {
-            self.demand(lock, change);
+        if !is_repeat(entry) {
+            self.demand_lockouts_of(entry);
         }
-        let may_rename = is_repeat || entry.changes.iter().any(|it| locked(it).is_none());
-        let lifting = if is_providers { LastWord::Settled } else { LastWord::Lifts };
+        self.note_naming(&entry.changes);
+        let lifting = if is_providers(entry) { LastWord::Settled } else { LastWord::Lifts };
         for change in entry.changes.iter().rev() {
             if let Some(lock) = locked(change) {
-                if may_rename && lock.0 == Lock::Offboarding {
-                    self.renamed.extend(self.renames.remove_entry(&lock.1));
-                }
-                self.last_words.entry(lock).or_insert(LastWord::Settled);
+                self.last_word(lock);
             } else if let Some(lock) = lifted(change) {
+                if lock.0 == Lock::Deactivation && lifting == LastWord::Lifts {
+                    self.reactivated.insert(fold_subject(&lock.1).into_owned());
+                }
                 self.last_words.entry(lock).or_insert(lifting);
             }
         }
     }
 
-    /// Reports a lock-out, unless the later entries leave it standing under each name of its subject.
-    fn demand(&mut self, (lock, subject): (Lock, String), change: &Change) {
-        self.carried.extend(self.renamed.get(&subject).map(|new| (lock, new.clone())));
-        if let Some(last_word @ LastWord::Lifts) = self.last_words.get_mut(&(lock, subject)) {
-            *last_word = LastWord::Settled;
-            self.lifted.push(change.clone());
+    /// What the entries read so far do to a `lock` that was taken before them.
+    fn last_word(&mut self, lock: (Lock, String)) -> &mut LastWord {
+        let is_lifted =
+            lock.0 == Lock::Deactivation && self.reactivated.contains(&*fold_subject(&lock.1));
+        let unless_said = if is_lifted { LastWord::Lifts } else { LastWord::Settled };
+        self.last_words.entry(lock).or_insert(unless_said)
+    }
+
+    /// A rename gives up each spelling of the old name with a `revoke_all`.
+    fn note_naming(&mut self, changes: &[Change]) {
+        let Some(naming) = changes.iter().rev().find_map(|it| Naming::of(&Op::from(it))) else {
+            return;
+        };
+        let name = Name::new(naming.name).expect("a change has it");
+        self.last_names.entry(naming.id).or_insert(name);
+        for (_, old) in changes.iter().filter_map(locked).filter(|it| it.0 == Lock::Offboarding) {
+            let holders = self.former_holders.entry(fold_subject(&old).into_owned());
+            holders.or_default().insert(naming.id);
+        }
+    }
+
+    /// Reports each, unless the later entries leave it standing, also under its subject's last name.
+    /// The provider says whom it means. An administrator may mean anybody who has had the name.
+    fn demand_lockouts_of(&mut self, entry: &AuditEntry) {
+        let target = entry.reason.as_ref().and_then(|it| Operation::id_in_reason(it));
+        let locks = entry.changes.iter().rev().filter_map(|it| Some((locked(it)?, it)));
+        for ((lock, subject), change) in locks {
+            let former = self.former_holders.get(&*fold_subject(&subject));
+            let has_left_name = target.zip(former).is_some_and(|(id, all)| all.contains(&id));
+            let meant = match target {
+                // Its other suspensions are of the deactivated as a group, and of administrators.
+                Some(_) if lock == Lock::Suspension && !has_left_name => Vec::new(),
+                Some(id) => vec![id],
+                None => former.into_iter().flatten().copied().collect(),
+            };
+            let last_names = meant.iter().filter_map(|id| self.last_names.get(id));
+            self.carried.extend(last_names.map(|name| (lock, name.clone())));
+            // A name that she has left is its next holder's.
+            if !has_left_name && let last_word @ LastWord::Lifts = self.last_word((lock, subject)) {
+                *last_word = LastWord::Settled;
+                self.lifted.push(change.clone());
+            }
         }
     }
 
@@ -220,7 +256,6 @@ mod tests {
     /// The restore has left out those whose reasons start with "part".
     fn undone(requests: &[(&str, Value)]) -> Vec<String> {
         let mut review = Review::default();
-        review.renames.insert("ana.ruiz".into(), "ana.berg".parse().unwrap());
         for (reason, changes) in requests.iter().rev() {
             let id = reason.starts_with("part").then(id_of_repeat);
             let entry = json!({"position": 7, "time": "2030-01-01T00:00:00Z", "actor": "root", "id": id,
@@ -232,6 +267,59 @@ mod tests {
 
     fn on(op: &str, subject: &str) -> Value {
         json!({"op": op, "subject": subject})
+    }
+
+    fn naming(id: u8, name: &str) -> Value {
+        json!({"op": "leave", "subject": name, "group": format!("scim/left-out/user-0-{id}")})
+    }
+
+    fn deactivation(op: &str, subject: &str) -> Value {
+        json!({"op": op, "subject": subject, "group": DEACTIVATED})
+    }
+
+    fn renaming(id: u8, old: &str, new: &str) -> (&'static str, Value) {
+        let join = json!({"op": "join", "subject": new, "group": "staff"});
+        ("part", json!([join, on("revoke_all", old), deactivation("join", old), naming(id, new)]))
+    }
+
+    #[test]
+    fn a_lockout_is_carried_from_any_spelling_of_any_name_that_its_subject_has_had() {
+        for op in ["suspend", "revoke_all"] {
+            for name in ["ana", "middle", "MIDDLE", "user:middle"] {
+                let own = ("own", json!([on(op, name)]));
+                let requests = [own, renaming(1, "ana", "middle"), renaming(1, "middle", "berg")];
+                assert_eq!(undone(&requests), ["berg"], "{op} {name}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_name_that_is_used_again_means_each_holder_unless_the_provider_says_which() {
+        let reuse = ("part", json!([deactivation("leave", "ana"), naming(2, "ana")]));
+        let file = [renaming(1, "ana", "berg"), reuse, renaming(2, "ana", "cole")];
+        let after = |reason, lockout, parts| {
+            undone(
+                &[&[(reason, json!([on("suspend", DEACTIVATED), lockout]))], &file[..parts]]
+                    .concat(),
+            )
+        };
+        assert_eq!(after("own", on("suspend", "ana"), 3), ["berg", "cole"]);
+        for parts in [2, 3] {
+            assert_eq!(
+                after("SCIM: update user-0-1", deactivation("join", "ana"), parts),
+                ["berg"]
+            );
+        }
+        let unrepeated = after("SCIM: update user-0-2", deactivation("join", "cole"), 2);
+        assert_eq!(unrepeated, ["ana"], "her last rename was the mistake");
+    }
+
+    #[test]
+    fn a_deactivation_is_undone_under_any_spelling() {
+        let own = || ("own", json!([deactivation("join", "ana")]));
+        let back = || ("part", json!([deactivation("leave", "Ana")]));
+        assert_eq!(undone(&[own(), back()]), ["ana"]);
+        assert_eq!(undone(&[own(), back(), own()]), [""; 0]);
     }
 
     /// Each search may have to read a segment. The trail has the positions up to 5,000 that follow `lost`.
@@ -285,7 +373,8 @@ mod tests {
     #[test]
     fn a_lockout_must_follow_a_rename_that_is_repeated_after_it() {
         let join = json!({"op": "join", "subject": "ana.berg", "group": "staff"});
-        let rename = || ("part 1", json!([join, on("revoke_all", "ana.ruiz")]));
+        let rename =
+            || ("part 1", json!([join, on("revoke_all", "ana.ruiz"), naming(1, "ana.berg")]));
         for op in ["suspend", "revoke_all"] {
             let of = |subject| ("own", json!([on(op, subject)]));
             assert_eq!(undone(&[of("ana.ruiz"), rename()]), ["ana.berg"]);

@@ -3,20 +3,19 @@
 //! The result is another backup. So the new cluster never holds the older state, and no cache can
 //! answer from it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use inforce_api::{Administration, AuditEntry, Change, Name};
+use inforce_api::{Administration, AuditEntry, Change};
 use inforce_audit::{InForceStamp, SharedTrail, TrailWriter};
 use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
 use inforce_protocol::{FoundingRecord, LogPrefix, NodeAddress, Origin, Position};
 use inforce_rights::{Act, Actor};
-use inforce_scim::Directory;
 use inforce_state::command::Command;
 use inforce_state::{Consequences, FoundingKind, Source, State};
 
-use crate::Plan;
+use crate::{Plan, is_providers};
 
 /// About 50 MB. More than this are moved to temporary files.
 const MAX_UNSEALED_KEYS: usize = 1 << 20;
@@ -29,14 +28,18 @@ pub struct Replay {
     segments: PathBuf,
     /// The last entry's. A restored cluster must begin in a higher one (D2).
     term: u64,
+    omitting: Option<Omitting>,
 }
 
 /// What a held cluster must know of the entries that its restore has left out.
-pub struct Omission {
-    end: Position,
-    directory: Directory,
-    /// The subject of each `revoke_all`, with which a rename gives up a name.
-    vacated: HashSet<Name>,
+pub struct Omission(inforce_scim::Omission);
+
+/// What has been noted of the entries that a restore leaves out.
+struct Omitting {
+    after: Position,
+    directory: inforce_scim::Omission,
+    /// What the request at each position needs besides its own changes, if it is a provider's.
+    additions: HashMap<Position, Vec<Change>>,
 }
 
 impl Replay {
@@ -46,7 +49,14 @@ impl Replay {
         let (state, restored) = State::restore_with(body, extras)?;
         let (trail_writer, trail) = TrailWriter::start(segments)?;
         trail_writer.replace(restored);
-        Ok(Self { state, trail_writer, trail, segments: segments.to_owned(), term: backup.term() })
+        Ok(Self {
+            state,
+            trail_writer,
+            trail,
+            segments: segments.to_owned(),
+            term: backup.term(),
+            omitting: None,
+        })
     }
 
     /// How far it has got, and in which log.
@@ -87,38 +97,55 @@ impl Replay {
         self.state.mode.sealed
     }
 
+    /// Whether the cluster was waiting for a release at this position (H2).
+    pub fn is_held(&self) -> bool {
+        self.state.mode.held
+    }
+
     /// Applies the entry at the next position, exactly as the nodes did.
     pub fn apply(&mut self, entry: &Committed) -> io::Result<()> {
         let mut consequences = Consequences::default();
         self.state.apply(entry, &mut consequences)?;
         self.trail_writer.record(consequences.news, entry.position);
         self.term = entry.term;
+        if let Some(Omitting { directory, additions, .. }) = &mut self.omitting {
+            let changes = directory.follow(&self.state.directory);
+            additions.extend((!changes.is_empty()).then_some((entry.position, changes)));
+        }
         if self.state.ledger.unsealed_keys() > MAX_UNSEALED_KEYS {
             self.state.attachments()(&self.segments)?;
         }
         Ok(())
     }
 
-    /// Shows each request that applied after `position`, as `inforce watch` did, for a restore
-    /// that leaves them out.
-    pub fn omit_after(
-        self,
-        mut position: Position,
+    /// Says that a restore leaves out the entries that are applied from now on.
+    pub fn begin_omitting(&mut self) {
+        self.omitting = Some(Omitting {
+            after: self.history().position(),
+            directory: inforce_scim::Omission::after(&self.state.directory),
+            additions: HashMap::new(),
+        });
+    }
+
+    /// Shows each request that has applied [since then](Self::begin_omitting), as root is to repeat it.
+    pub fn show_omitted(
+        mut self,
         mut show: impl FnMut(AuditEntry) -> io::Result<()>,
     ) -> io::Result<Omission> {
         self.flush()?;
-        let mut vacated = HashSet::new();
+        let Omitting { after: mut position, directory, mut additions } =
+            self.omitting.take().expect("it has begun omitting");
         while position < self.history().position() {
             let (entries, next) = self.trail.latest().follow(position).map_err(io::Error::other)?;
-            for change in entries.iter().flat_map(|it| &it.changes) {
-                if let Change::RevokeAll { subject } = change {
-                    vacated.insert(subject.clone());
+            for mut entry in entries {
+                if let Some(more) = additions.remove(&entry.position) {
+                    add_to_providers(&mut entry, more);
                 }
+                show(entry)?;
             }
-            entries.into_iter().try_for_each(&mut show)?;
             position = next;
         }
-        Ok(Omission { end: self.history().position(), directory: self.state.directory, vacated })
+        Ok(Omission(directory))
     }
 
     /// Appends the entry that records the restore and begins the hold (H2), and makes the backup
@@ -134,12 +161,8 @@ impl Replay {
         omission: Option<Omission>,
     ) -> io::Result<(Backup, Plan)> {
         let position = self.unsettled_source().map_or(self.history().position(), |it| it.position);
-        if let Some(omission) = omission.filter(|it| it.end > self.history().position()) {
-            self.state.directory.leave_out(
-                &omission.directory,
-                &omission.vacated,
-                &self.state.ledger,
-            );
+        if let Some(Omission(omission)) = omission {
+            self.state.directory.leave_out(omission, &self.state.ledger);
         }
         let source = Source { position, unix_ms: complete_until, nodes: self.old_nodes() };
         self.state.source = Some(source.into());
@@ -157,5 +180,19 @@ impl Replay {
         let record = FoundingRecord::of(&self.state.head.restored(id, 0));
         let nodes = &self.state.head.membership.nodes;
         Ok((Backup::of(path, &last, nodes, attachments, state)?, Plan { id, kind, record }))
+    }
+}
+
+/// Gives a provider's request, if the trail lists its changes, each `leave` of `more` that it lacks.
+fn add_to_providers(entry: &mut AuditEntry, mut more: Vec<Change>) {
+    fn leaving(change: &Change) -> Option<[&str; 2]> {
+        let Change::Leave { subject, group } = change else { return None };
+        Some([subject, group])
+    }
+    if is_providers(entry) && entry.changes.len() == entry.change_count {
+        let own = HashSet::<_>::from_iter(entry.changes.iter().map(leaving));
+        more.retain(|it| !own.contains(&leaving(it)));
+        entry.changes.append(&mut more);
+        entry.change_count = entry.changes.len();
     }
 }

@@ -21,7 +21,9 @@ mod schema;
 mod view;
 
 pub use access::Staff;
-pub use directory::{Amendment, Directory, LeftOut, MAX_UNLISTED, Provisioned, Resource};
+pub use directory::{
+    Amendment, Directory, LeftOut, MAX_UNLISTED, Naming, Omission, Provisioned, Resource,
+};
 pub use error::Error;
 pub use id::{Id, Kind};
 pub use operation::Operation;

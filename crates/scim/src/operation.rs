@@ -118,4 +118,9 @@ impl Operation {
     pub fn is_reason(reason: &str) -> bool {
         reason.starts_with("SCIM: ")
     }
+
+    /// The resource that such a request is for.
+    pub fn id_in_reason(reason: &str) -> Option<Id> {
+        Id::parse(reason.rsplit(' ').next().filter(|_| Self::is_reason(reason))?)
+    }
 }

@@ -8,13 +8,14 @@ use inforce_protocol::Position;
 use super::State;
 
 impl State {
-    /// Gives the directory those whose changes root has repeated, as if the provider had sent them.
+    /// Treats those whose creation or rename root has repeated as if the provider had sent them.
     pub(super) fn settle_left_out(
         &mut self,
         position: Position,
         delta: &mut Delta,
     ) -> io::Result<()> {
-        let mut directory = self.directory.clone();
+        let before = self.directory.without_repeated();
+        let mut directory = std::mem::replace(&mut self.directory, before);
         directory.settle_left_out(&self.ledger);
         self.match_administrators(&mut directory);
         let people = self.new_people(&directory);

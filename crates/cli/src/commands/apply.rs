@@ -19,7 +19,7 @@ use crate::json_file;
 use crate::output::Output;
 
 /// The line that parts one request's changes from the next one's.
-const END_OF_REQUEST: &str = r#"{"request":"end"}"#;
+pub(super) const END_OF_REQUEST: &str = r#"{"request":"end"}"#;
 
 /// The same after a request that a restore has left out.
 pub(super) const END_OF_REPEAT: &str = r#"{"request":"end","left_out":true}"#;

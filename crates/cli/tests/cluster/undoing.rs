@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use inforce_api::{AuditQuery, Timestamp};
+use inforce_local::Process;
 use reqwest::Method;
 use serde_json::json;
 
@@ -109,4 +110,51 @@ async fn lockouts_of_a_hold_outlast_repeated_renames_and_another_restore() {
     }
     send(Method::PUT, &ids[2], "cy.berg", false).await;
     assert_eq!(worker.check_waiting(&reader("cy.berg")).await, Deny);
+}
+
+#[tokio::test]
+async fn a_second_undo_within_a_hold_keeps_its_lockouts_and_the_providers_users() {
+    let cluster = Cluster::start(0).await;
+    let send = async |method, id: &str, name: &str| {
+        let request = cluster.http(0, method, &format!("/scim/v2/Users{id}"));
+        let (status, body) = reply(request.json(&json!({"userName": name}))).await;
+        assert!(status == 200 || status == 201, "{body}");
+        format!("/{}", body["id"].as_str().unwrap())
+    };
+    let begin = async || {
+        let archiver = cluster.archiver().await;
+        let chosen = Timestamp::now();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        (archiver, chosen)
+    };
+    let undo = async |(archiver, chosen): (Process, Timestamp)| {
+        cluster.wait_for_archive().await;
+        archiver.kill();
+        let flags = format!("--replay --until {chosen} --left-out later.jsonl");
+        cluster.restore_from(cluster.backups().len() - 1, &flags).await.succeeded();
+        cluster.wait_for_node(0).await.unwrap();
+    };
+    let apply = async || {
+        let applied = cluster.inforce("apply later.jsonl --allow-unknown --lift-lockout").run();
+        applied.await.ended(3, "reached nobody");
+    };
+
+    let begun = begin().await;
+    let unmentioned = send(Method::POST, "", "bo").await;
+    let ana = send(Method::POST, "", "ana").await;
+    cluster.write([reader("ana").grant()]).await;
+    send(Method::PUT, &ana, "berg").await;
+    undo(begun).await;
+    let begun = begin().await;
+    cluster.inforce("suspend ana --allow-unknown").run().await.ended(3, "reached nobody");
+    apply().await;
+    undo(begun).await;
+    apply().await;
+
+    cluster.inforce("release").run().await.ended(1, r#"{"op":"suspend","subject":"berg"}"#);
+    cluster.run_all(&["suspend berg", "release"]).await;
+    for (id, name) in [(ana, "berg"), (unmentioned, "bo")] {
+        let user = reply(cluster.http(0, Method::GET, &format!("/scim/v2/Users{id}"))).await.1;
+        assert_eq!(user["userName"], name, "{user}");
+    }
 }

@@ -187,7 +187,7 @@ fn set<T: Ord + Copy>(set: &mut OrdSet<T>, item: T, is_in: bool) {
 }
 
 /// The items that differ, and whether `new` has each.
-fn set_changes<'a, T: Ord + Copy>(
+pub(super) fn set_changes<'a, T: Ord + Copy>(
     old: &'a OrdSet<T>,
     new: &'a OrdSet<T>,
 ) -> impl Iterator<Item = (T, bool)> + 'a {
@@ -198,7 +198,7 @@ fn set_changes<'a, T: Ord + Copy>(
 }
 
 /// The keys that differ, and what `new` has under each.
-fn map_changes<'a, K: Ord + Clone, V: Clone + PartialEq>(
+pub(super) fn map_changes<'a, K: Ord + Clone, V: Clone + PartialEq>(
     old: &'a OrdMap<K, V>,
     new: &'a OrdMap<K, V>,
 ) -> impl Iterator<Item = (K, Option<V>)> + 'a {

@@ -20,6 +20,7 @@ impl Directory {
                 _ => None,
             }));
         let of_root = if is_root { changes } else { &[] };
+        self.follow_naming(of_root, ledger);
         self.follow_with(changes, of_root, ledger, &|it| deactivated[it]);
     }
 
@@ -63,11 +64,17 @@ impl Directory {
                 && vacated == subject
                 && let Some((id, _)) = self.user(subject)
             {
-                self.note_departure();
-                self.take(id);
-                self.unlink(id, ledger);
+                self.forget(id, ledger);
             }
         }
+    }
+
+    pub(super) fn forget(&mut self, id: Id, ledger: &Ledger) {
+        if id.kind == Kind::User {
+            self.note_departure();
+        }
+        self.take(id);
+        self.unlink(id, ledger);
     }
 
     /// The same for groups. A provider's request for the old id would otherwise put people into
@@ -81,8 +88,7 @@ impl Directory {
                 Op::Leave { subject, group: ADOPTABLE } if vacated.contains(subject) => {
                     let own = self.named(Kind::Group, subject).find(|it| **it.1 == *subject);
                     if let Some((id, _)) = own {
-                        self.take(id);
-                        self.unlink(id, ledger);
+                        self.forget(id, ledger);
                     }
                 }
                 _ => {}

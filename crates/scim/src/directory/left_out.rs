@@ -1,25 +1,26 @@
 //! The users and groups that the provider created or renamed in the part of the log that a restore
 //! has left out.
 //!
-//! The provider goes on using their ids, while root repeats only the changes to their access. So a
-//! lock-out of such an id reaches the later name too, and the release takes in the records whose
-//! changes root has repeated.
+//! The provider goes on using their ids. So the directory gives each the name in any [`Naming`] that
+//! root repeats, and a lock-out of such an id reaches its last name in any case.
 
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use inforce_api::{DEACTIVATED, Name};
-use inforce_ledger::Ledger;
+use inforce_api::{DEACTIVATED, Name, TypedId};
+use inforce_ledger::{Ledger, Op};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
-use super::{Directory, Provisioned, Record, active_text};
+use super::omission::Named;
+use super::{Aspect, Directory, Naming, Omission, Provisioned, Record, active_text};
 use crate::access::{Access, Staff};
 use crate::{Error, Id, Kind, Operation};
 
-/// The users whom no fact mentions, and who are remembered past the release. The mistake that was
-/// undone may have been to create millions.
-const MAX_UNMENTIONED: usize = 100_000;
+/// The users whose last name root has not repeated, and who are remembered past the release. The
+/// mistake that was undone may have been to create millions.
+const MAX_PASSED_OVER: usize = 100_000;
 
 /// By their ids.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -31,46 +32,101 @@ pub(super) struct Later {
     record: Arc<Record>,
     /// Its name in the state that was restored, if it existed.
     was: Option<Name>,
-    /// Whether its later name was an administrator's group in that state.
-    needs_handover: bool,
+    /// Each name that it got since, and whether that was an administrator's group in that state.
+    names: BTreeMap<Name, bool>,
+    /// Whether the provider had deleted it by then, which may have been the mistake.
+    is_deleted: bool,
     /// Whether a release has passed it over, so that no change is left to repeat.
     is_settled: bool,
 }
 
 impl Later {
     /// The mistake may have been to let the provider have the name.
-    fn may_have_name(&self, kind: Kind, ledger: &Ledger) -> bool {
+    fn may_have(&self, kind: Kind, name: &Name, ledger: &Ledger) -> bool {
         let access = Access::new(ledger, Staff::NOBODY, true);
-        let name = &self.record.subject;
-        (!self.needs_handover || access.is_handed_over(name))
+        self.names.get(name).is_some_and(|&is_anothers| !is_anothers || access.is_handed_over(name))
             && (kind == Kind::Group || !access.has_members(name))
+    }
+
+    fn record_called(&self, kind: Kind, name: Name) -> Record {
+        let mut attributes = self.record.attributes();
+        let plain = TypedId::of_subject(&name).map_or(name.as_str(), |it| it.id);
+        attributes.insert(kind.named_by().to_owned(), plain.into());
+        let attributes = Value::from(attributes).to_string().into();
+        Record { subject: name, attributes, ..*self.record }
     }
 }
 
 impl Directory {
-    /// Notes the names that the directory at the `end` of the archive has given since this one.
-    /// A name that was `vacated` in between may have been given again to the resource that had it.
-    pub fn leave_out(&mut self, end: &Self, vacated: &HashSet<Name>, ledger: &Ledger) {
+    /// Notes the names that were given after this directory, which is being restored.
+    pub fn leave_out(&mut self, Omission { end, named }: Omission, ledger: &Ledger) {
         let access = Access::new(ledger, Staff::NOBODY, true);
-        for (&id, record) in end.records.iter().flatten() {
-            let name = &record.subject;
-            let was = self.subject(id).cloned();
-            if was.as_ref() != Some(name) || vacated.contains(name) {
-                let needs_handover = self.named(id.kind, name).next().is_none()
-                    && self.needs_handover(id.kind, name, true, &access);
-                let later =
-                    Later { record: record.clone(), was, needs_handover, is_settled: false };
-                self.left_out.0.insert(id, later);
-            }
+        // The restore that began a hold knows more than the repeats within it show.
+        for (id, named) in named.into_iter().filter(|it| end.unsettled(it.0).is_none()) {
+            let Named { record, names } = named;
+            let judge = |name: Name| {
+                let is_anothers = self.named(id.kind, &name).next().is_none()
+                    && self.needs_handover(id.kind, &name, true, &access);
+                (name, is_anothers)
+            };
+            let later = Later {
+                record: end.record(id).cloned().unwrap_or(record),
+                was: self.unsettled(id).map_or(self.subject(id), |it| it.was.as_ref()).cloned(),
+                names: names.into_iter().map(judge).collect(),
+                is_deleted: end.record(id).is_none(),
+                is_settled: false,
+            };
+            self.left_out.0.insert(id, later);
         }
     }
 
-    /// The old and the new name in each rename that was left out, unless the old one is still in use.
-    pub fn left_out_renames(&self) -> impl Iterator<Item = [&Name; 2]> {
-        let forgotten = self.left_out.0.iter().filter(|&(&id, _)| self.subject(id).is_none());
-        forgotten
-            .filter_map(|(_, it)| Some([it.was.as_ref()?, &it.record.subject]))
-            .filter(|[old, new]| old != new)
+    /// Only a held cluster has any.
+    fn unsettled(&self, id: Id) -> Option<&Later> {
+        self.note(Aspect::Record(id));
+        self.left_out.0.get(&id).filter(|it| !it.is_settled)
+    }
+
+    /// Creates or renames a resource, if root's `changes` repeat the request that did so. Whoever has
+    /// the name gives way, since checks come under the names that the provider has given.
+    pub(super) fn follow_naming(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+        let Some(Naming { id, name }) = changes.iter().rev().find_map(Naming::of) else { return };
+        let Some((later, name)) = self.unsettled(id).cloned().zip(Name::new(name).ok()) else {
+            return;
+        };
+        let is_vacated = |old: &Name| {
+            changes.iter().any(|it| matches!(*it, Op::RevokeAll { subject } if *subject == **old))
+        };
+        if !self.subject(id).is_none_or(is_vacated) || !later.may_have(id.kind, &name, ledger) {
+            return;
+        }
+        self.take(id);
+        let holders = Vec::from_iter(self.named(id.kind, &name).map(|it| it.0));
+        holders.iter().for_each(|&it| self.forget(it, ledger));
+        self.take_in(id, &later.record_called(id.kind, name.clone()), changes, ledger);
+        if !holders.is_empty() {
+            self.list_memberships(id, &name, ledger);
+        }
+    }
+
+    /// The record follows the ledger, to which the `changes` may have been applied or not.
+    fn take_in(&mut self, id: Id, record: &Record, changes: &[Op<'_>], ledger: &Ledger) {
+        let name = record.subject.as_str();
+        let last_word = changes.iter().rev().find_map(|change| match *change {
+            Op::Join { subject, group: DEACTIVATED } if subject == name => Some(false),
+            Op::Leave { subject, group: DEACTIVATED } if subject == name => Some(true),
+            _ => None,
+        });
+        let is_active = id.kind == Kind::Group
+            || last_word.unwrap_or_else(|| !ledger.is_member(name, DEACTIVATED));
+        if !is_active && !self.has_had_leaver {
+            self.note_departure();
+        }
+        self.deactivated_by_hand.remove(&id);
+        if !is_active && !record.attributes.contains(active_text(false)) {
+            self.deactivated_by_hand.insert(id);
+        }
+        self.insert(id, record.with_active(is_active));
+        self.forget_plain_group(name);
     }
 
     /// Extends the `outcome` of a deactivation or a deletion to the later name of its user.
@@ -83,7 +139,7 @@ impl Directory {
     ) -> Result<Provisioned, Error> {
         let (Operation::Revise(id, _) | Operation::Delete(id)) = *operation else { return outcome };
         let Some(later) = self.left_out.0.get(&id) else { return outcome };
-        let is_missed = id.kind == Kind::User && self.subject(id) != Some(&later.record.subject);
+        let is_missed = self.misses_last_name(id, later);
         let Some(deactivation) = operation.lock_out().filter(|_| is_missed) else {
             return outcome.map(|mut it| {
                 if matches!(operation, Operation::Delete(_)) {
@@ -94,7 +150,9 @@ impl Directory {
         };
         let holders = self.named(id.kind, &later.record.subject).map(|it| it.0);
         let holders = Vec::from_iter(holders.filter(|it| *it != id));
-        if !later.may_have_name(id.kind, ledger) || (later.is_settled && !holders.is_empty()) {
+        if !later.may_have(id.kind, &later.record.subject, ledger)
+            || (later.is_settled && !holders.is_empty())
+        {
             return outcome;
         }
         let (mut directory, mut changes) = match outcome {
@@ -122,35 +180,35 @@ impl Directory {
         self.left_out.0.extend(later.map(|it| (id, it)));
     }
 
-    /// Takes in, at the end of a hold, the resources whose creation or rename root has repeated.
+    fn misses_last_name(&self, id: Id, later: &Later) -> bool {
+        id.kind == Kind::User
+            && !later.is_deleted
+            && self.subject(id) != Some(&later.record.subject)
+    }
+
+    /// The directory without those who have got their names during this hold.
+    pub fn without_repeated(&self) -> Self {
+        let mut directory = self.clone();
+        for (&id, later) in &self.left_out.0 {
+            if !later.is_settled && self.subject(id) != later.was.as_ref() {
+                directory.take(id);
+            }
+        }
+        directory
+    }
+
+    /// Keeps, at the end of a hold, only the last names that a lock-out would otherwise miss.
     pub fn settle_left_out(&mut self, ledger: &Ledger) {
         for (id, later) in std::mem::take(&mut self.left_out.0) {
             let name = &later.record.subject;
-            if self.subject(id).is_some()
-                || self.named(id.kind, name).next().is_some()
-                || !later.may_have_name(id.kind, ledger)
+            let is_needed = ledger.knows_subject(name)
+                || (self.subject(id).is_none() && self.left_out.0.len() < MAX_PASSED_OVER);
+            if is_needed
+                && self.misses_last_name(id, &later)
+                && self.named(id.kind, name).next().is_none()
             {
-                continue;
-            }
-            if !later.is_settled && (later.was.is_some() || ledger.knows_subject(name)) {
-                self.take_in(id, &later.record, ledger);
-            } else if id.kind == Kind::User && self.left_out.0.len() < MAX_UNMENTIONED {
                 self.left_out.0.insert(id, Later { is_settled: true, ..later });
             }
         }
-    }
-
-    /// The record follows the ledger, since root may have repeated only some of its changes.
-    fn take_in(&mut self, id: Id, record: &Record, ledger: &Ledger) {
-        let is_active = id.kind == Kind::Group || !ledger.is_member(&record.subject, DEACTIVATED);
-        if !is_active && !self.has_had_leaver {
-            self.note_departure();
-        }
-        if !is_active && !record.attributes.contains(active_text(false)) {
-            self.deactivated_by_hand.insert(id);
-        }
-        self.insert(id, record.with_active(is_active));
-        self.forget_plain_group(&record.subject);
-        self.list_memberships(id, &record.subject, ledger);
     }
 }

@@ -1,37 +1,54 @@
-//! Gives the provider back the members that a restore has lost, when root repeats their joins.
+//! Gives the provider back the members and the reactivations that a restore has lost, when root
+//! repeats them.
 
 use std::collections::HashSet;
 
-use inforce_api::Name;
+use inforce_api::{DEACTIVATED, Name};
 use inforce_ledger::{Edition, Ledger, Op};
 
-use super::Directory;
+use super::{Directory, Naming};
 use crate::{Id, Kind};
 
 impl Directory {
     /// Lists whom root's `changes` to a held cluster leave in the provider's groups. A provider that
-    /// replaces a group's members removes only those who are listed.
+    /// replaces a group's members removes only those who are listed. It adds those who are not, so
+    /// only its own removal takes somebody off the list.
     pub fn list_repeated_members(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
         if ledger.edition() < Edition::Third {
             return;
         }
-        let mut left = HashSet::new();
+        let providers = changes.iter().rev().find_map(Naming::of).map(|it| it.name);
+        let mut said = HashSet::new();
         for change in changes.iter().rev() {
-            match *change {
-                Op::Leave { subject, group } => _ = left.insert((subject, group)),
-                Op::Join { subject, group } if !left.contains(&(subject, group)) => {
-                    if let Some(group) = self.id_of(Kind::Group, group)
-                        && let Some(member) = self.member_id(subject)
-                    {
-                        self.set_member(group, member, true);
-                    }
-                }
-                _ => {}
+            let (Op::Join { subject, group } | Op::Leave { subject, group }) = *change else {
+                continue;
+            };
+            let is_in = matches!(change, Op::Join { .. });
+            if !said.insert((subject, group)) {
+                continue;
+            }
+            if !is_in && group == DEACTIVATED {
+                self.show_as_active(subject);
+            } else if (is_in || providers == Some(group))
+                && let Some(group) = self.id_of(Kind::Group, group)
+                && let Some(member) = self.member_id(subject)
+            {
+                self.set_member(group, member, is_in);
             }
         }
     }
 
-    /// The same for a resource that the directory did not have when root repeated those changes.
+    /// Or the provider's next change to the user would deactivate her again.
+    fn show_as_active(&mut self, subject: &str) {
+        if let Some(id) = self.id_of(Kind::User, subject)
+            && let Some(record) = self.record(id).map(|it| it.with_active(true))
+        {
+            self.store(id, record);
+            self.deactivated_by_hand.remove(&id);
+        }
+    }
+
+    /// Lists the memberships that a resource takes over with the `name` of another.
     pub(super) fn list_memberships(&mut self, id: Id, name: &Name, ledger: &Ledger) {
         for group in ledger.groups_of(name) {
             if let Some(group) = self.id_of(Kind::Group, &group) {

@@ -51,13 +51,19 @@ struct Undo {
 
 impl Undo {
     fn of(ana: Id, left_out: &[Operation]) -> Self {
+        Self::after(ana, |_| (), left_out)
+    }
+
+    fn after(ana: Id, prepare: impl Fn(&mut Node), left_out: &[Operation]) -> Self {
         let [mut node, mut old] = [(); 2].map(|()| {
             let mut node = Node::new();
             assert!(node.provision(&Operation::Create(ana, called("ana.ruiz"))));
+            prepare(&mut node);
             assert_eq!(node.write(&Actor::root(), "first", json!([grant("ana.ruiz")])), APPLIED);
             node
         });
         let mut file = Vec::new();
+        let mut omission = inforce_scim::Omission::after(&old.state.directory);
         for operation in left_out {
             let State { directory, ledger, .. } = &old.state;
             let position = ledger.position();
@@ -69,13 +75,12 @@ impl Undo {
                 ignores_case: true,
             };
             let judged = old.state.with_staff(|it| directory.apply(operation, ledger, it, entry));
-            file.push(json!(judged.unwrap().changes));
+            let mut changes = judged.unwrap().changes;
             assert!(old.provision(operation));
+            changes.extend(omission.follow(&old.state.directory));
+            file.push(json!(changes));
         }
-        let changes = file.iter().flat_map(|it| it.as_array().unwrap());
-        let vacated = changes.filter(|it| it["op"] == "revoke_all");
-        let vacated = vacated.map(|it| name(it["subject"].as_str().unwrap())).collect();
-        node.state.directory.leave_out(&old.state.directory, &vacated, &node.state.ledger);
+        node.state.directory.leave_out(omission, &node.state.ledger);
         assert_eq!(node.act(&Actor::root(), "", Administration::Restore {}), APPLIED);
         node.restart();
         Self { node, file }
@@ -146,8 +151,7 @@ fn what_root_does_not_repeat_stays_undone_and_an_unmentioned_user_can_still_be_l
 }
 
 #[test]
-#[should_panic(expected = "the provider cannot read its user")]
-fn known_issue_an_undo_hides_a_new_user_whom_no_fact_mentions() {
+fn an_undo_keeps_a_new_user_whom_no_fact_mentions() {
     let [ana, bo] = [(); 2].map(|()| Id::random(Kind::User));
     let node = Undo::of(ana, &[Operation::Create(bo, called("bo"))]).repeat_and_release();
     assert!(node.state.directory.subject(bo).is_some(), "the provider cannot read its user");
@@ -171,8 +175,7 @@ fn a_provider_locks_out_a_user_whom_it_renamed_and_renamed_back_in_what_was_left
 }
 
 #[test]
-#[should_panic(expected = "a change of title locks her out")]
-fn known_issue_an_undo_leaves_a_reactivated_user_inactive_in_the_directory() {
+fn an_undo_shows_a_reactivated_user_as_active_in_the_directory() {
     let ana = Id::random(Kind::User);
     let mut undo = Undo::of(ana, &[]);
     assert!(undo.node.provision(&Operation::Delete(ana).lock_out().unwrap()));
@@ -187,15 +190,75 @@ fn known_issue_an_undo_leaves_a_reactivated_user_inactive_in_the_directory() {
 }
 
 #[test]
-#[should_panic(expected = "the release does not know her middle name")]
-fn known_issue_an_undo_carries_no_lockout_from_a_name_between_two_renames() {
-    let ana = Id::random(Kind::User);
-    let renames = ["middle", "berg"].map(|it| Operation::Revise(ana, called(it)));
-    let Undo { mut node, file } = Undo::of(ana, &renames);
-    for (id, changes) in ["one", "two"].into_iter().zip(file) {
-        assert_eq!(node.write(&Actor::root(), id, changes), APPLIED);
+fn a_user_has_the_last_name_that_root_has_repeated_and_is_locked_out_under_each() {
+    let [ana, bo] = [(); 2].map(|()| Id::random(Kind::User));
+    for (id, first) in [
+        (ana, Operation::Revise(ana, called("middle"))),
+        (bo, Operation::Create(bo, called("middle"))),
+    ] {
+        let without_first = if id == ana { "ana.ruiz" } else { "berg" };
+        for (mistake, expected) in [(1, "middle"), (0, without_first)] {
+            let mut undo = Undo::of(ana, &[first.clone(), Operation::Revise(id, called("berg"))]);
+            undo.file[mistake] = json!([grant(expected), grant("berg")]);
+            let mut node = undo.repeat_and_release();
+            assert!(node.state.directory.is_named(id, expected), "{first:?}, {mistake}");
+            assert!(node.provision(&Operation::Delete(id).lock_out().unwrap()));
+            assert_eq!([expected, "berg"].map(|it| node.allows(it)), [false; 2]);
+        }
     }
-    let is_carried = |old| node.state.directory.left_out_renames().any(|it| *it[0] == name(old));
-    assert!(is_carried("ana.ruiz"));
-    assert!(is_carried("middle"), "the release does not know her middle name");
+}
+
+#[test]
+fn an_undo_keeps_a_rename_of_case_alone() {
+    let ana = Id::random(Kind::User);
+    let node = Undo::of(ana, &[Operation::Revise(ana, called("Ana.Ruiz"))]).repeat_and_release();
+    assert_eq!(node.state.directory.subject(ana), Some(&name("Ana.Ruiz")));
+}
+
+#[test]
+fn a_user_who_was_deleted_by_mistake_and_created_again_goes_by_her_new_id() {
+    let [ana, again, nurses] = [Kind::User, Kind::User, Kind::Group].map(Id::random);
+    let left_out = [Operation::Delete(ana), Operation::Create(again, called("ana.ruiz"))];
+    let prepare =
+        |it: &mut Node| assert!(it.provision(&Operation::Create(nurses, listing(&[ana]))));
+    let mut undo = Undo::after(ana, prepare, &left_out);
+    undo.file.remove(0);
+    let mut node = undo.repeat_and_release();
+    assert!(node.allows("ana.ruiz") && is_nurse(&node, "ana.ruiz"));
+    assert!(node.provision(&Operation::Revise(nurses, listing(&[]))));
+    assert!(node.provision(&Operation::Delete(again).lock_out().unwrap()));
+    assert!(!node.allows("ana.ruiz") && !is_nurse(&node, "ana.ruiz"));
+}
+
+fn listing(members: &[Id]) -> Revision {
+    let members = Vec::from_iter(members.iter().map(|it| json!({"value": it.to_string()})));
+    document(Kind::Group, json!({"displayName": "nurses", "members": members}))
+}
+
+fn is_nurse(node: &Node, subject: &str) -> bool {
+    node.state.ledger.is_member(subject, "group/nurses")
+}
+
+#[test]
+fn after_an_undo_a_full_list_brings_back_only_whom_the_provider_itself_had_removed() {
+    let [ana, nurses] = [Kind::User, Kind::Group].map(Id::random);
+    let leave = || json!([{"op": "leave", "subject": "ana.ruiz", "group": "group/nurses"}]);
+    for by_hand in ["never", "before", "in the file"] {
+        for by_provider in [false, true] {
+            let prepare = |node: &mut Node| {
+                assert!(node.provision(&Operation::Create(nurses, listing(&[ana]))));
+                assert!(
+                    by_hand != "before" || node.write(&Actor::root(), "out", leave()) == APPLIED
+                );
+            };
+            let removal = by_provider.then(|| Operation::Revise(nurses, listing(&[])));
+            let left_out = removal.into_iter().chain([Operation::Revise(ana, called("berg"))]);
+            let mut undo = Undo::after(ana, prepare, &Vec::from_iter(left_out));
+            let later = json!([{"op": "leave", "subject": "berg", "group": "group/nurses"}]);
+            undo.file.extend((by_hand == "in the file").then_some(later));
+            let mut node = undo.repeat_and_release();
+            assert!(node.provision(&Operation::Revise(nurses, listing(&[ana]))));
+            assert_eq!(is_nurse(&node, "berg"), by_provider || by_hand == "never", "{by_hand}");
+        }
+    }
 }

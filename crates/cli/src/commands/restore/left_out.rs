@@ -10,7 +10,7 @@ use inforce_files::AtomicFile;
 use inforce_node::{Omission, Replay};
 
 use super::replay::{Archive, Reach};
-use crate::commands::apply::END_OF_REPEAT;
+use crate::commands::apply::{END_OF_REPEAT, END_OF_REQUEST};
 use crate::commands::audit::show::describe;
 
 /// A file of the changes that a restore leaves out, and what that file lacks.
@@ -34,7 +34,7 @@ impl LeftOut {
         file: &Path,
     ) -> Result<(Self, Omission)> {
         let mut end = reach.apply(&mut state, archive, until)?;
-        let position = reach.position;
+        state.begin_omitting();
         if end.is_none() {
             end = reach.apply(&mut state, archive, None)?;
         }
@@ -42,8 +42,12 @@ impl LeftOut {
 
         let mut out = BufWriter::new(AtomicFile::create(file)?);
         let mut others = Vec::new();
-        let omission = state.omit_after(position, |entry| {
-            others.extend(write_changes(entry, &mut out)?);
+        let is_held = state.is_held();
+        let omission = state.show_omitted(|entry| {
+            // The release must go on demanding the lock-outs of a hold that has not ended.
+            let is_holds_own = is_held && !inforce_node::is_repeat(&entry);
+            let end = if is_holds_own { END_OF_REQUEST } else { END_OF_REPEAT };
+            others.extend(write_changes(entry, end, &mut out)?);
             Ok(())
         })?;
         out.into_inner().map_err(IntoInnerError::into_error)?.commit()?;
@@ -69,8 +73,12 @@ impl LeftOut {
     }
 }
 
-/// Writes the changes of `entry`, and gives it back if those do not repeat it.
-fn write_changes(entry: AuditEntry, out: &mut impl Write) -> io::Result<Option<AuditEntry>> {
+/// Writes the changes of `entry` with the line that is their `end`, and gives it back if those do not repeat it.
+fn write_changes(
+    entry: AuditEntry,
+    end: &str,
+    out: &mut impl Write,
+) -> io::Result<Option<AuditEntry>> {
     // Only the provider may change memberships and their tombstones in one request. No server answers
     // between the two parts, since the cluster is held.
     let is_providers = inforce_node::is_providers(&entry);
@@ -86,7 +94,7 @@ fn write_changes(entry: AuditEntry, out: &mut impl Write) -> io::Result<Option<A
             writeln!(out, "{}", serde_json::to_string(change)?)?;
         }
         // Among the changes of another request, these could do something else, or be refused.
-        writeln!(out, "{END_OF_REPEAT}")?;
+        writeln!(out, "{end}")?;
     }
     let is_repeated = entry.administration.is_none() && entry.changes.len() == entry.change_count;
     Ok((!is_repeated).then_some(entry))
@@ -113,7 +121,8 @@ mod tests {
             let entry = json!({"position": 7, "time": "2030-01-01T00:00:00Z", "actor": "a", "reason": reason,
                 "outcome": "applied", "changes": changes, "change_count": 3, "hash": ""});
             let mut file = Vec::new();
-            write_changes(serde_json::from_value(entry).unwrap(), &mut file).unwrap();
+            write_changes(serde_json::from_value(entry).unwrap(), END_OF_REPEAT, &mut file)
+                .unwrap();
             let lines =
                 serde_json::Deserializer::from_slice(&file).into_iter::<serde_json::Value>();
             let ops = lines.map(|it| it.unwrap()["op"].as_str().unwrap_or("end").to_owned());
@@ -130,7 +139,9 @@ mod tests {
             let entry = json!({"position": 7, "time": "2030-01-01T00:00:00Z", "actor": "provider",
                 "outcome": "applied", "changes": changes, "change_count": change_count, "hash": ""});
             let mut file = Vec::new();
-            let named = write_changes(serde_json::from_value(entry).unwrap(), &mut file).unwrap();
+            let named =
+                write_changes(serde_json::from_value(entry).unwrap(), END_OF_REPEAT, &mut file)
+                    .unwrap();
             assert_eq!((named.is_some(), file.is_empty()), (is_named, is_named));
         }
     }
