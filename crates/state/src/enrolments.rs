@@ -126,6 +126,14 @@ impl Enrolments {
         }
     }
 
+    /// Whether the API token `id` has issued an unused token that still works at `now_ms`.
+    pub(crate) fn rely_on(&self, id: Position, now_ms: u64) -> bool {
+        let mut unused = self.servers.values().flat_map(|it| &it.unused);
+        // The list of issuers only saves the search: it is shorter on a node that has restarted.
+        self.issuers.iter().any(|it| it.actor.credential == Credential::Token(id))
+            && unused.any(|it| it.by.credential == Credential::Token(id) && now_ms < it.expires_ms)
+    }
+
     fn end(&mut self, is_ended: impl Fn(&Invitation) -> bool) {
         let servers = self.servers.clone();
         for (name, _) in servers.iter().filter(|(_, it)| it.unused.iter().any(&is_ended)) {

@@ -25,7 +25,9 @@ fn appoint(
     for action in [Administration::Rights(appoint), issue] {
         let secret_hash = Some([0; 32]);
         let act = Act { actor: Actor::root(), id: None, reason: None, action, secret_hash };
-        administrators.apply(Position(id), &act, Duration::ZERO, Ok(()), context).unwrap();
+        administrators
+            .apply(Position(id), &act, Duration::ZERO, Ok(()), &|_| false, context)
+            .unwrap();
     }
     Actor { name, credential: Credential::Token(Position(id)) }
 }

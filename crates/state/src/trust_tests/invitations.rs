@@ -56,18 +56,21 @@ fn no_enrolment_token_outlasts_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "her new token has ended the enrolment token")]
-fn known_issue_an_enrolment_token_ends_when_its_issuers_expired_token_is_replaced() {
+fn an_enrolment_token_outlasts_its_issuers_expired_token_until_that_is_revoked() {
     let mut node = Node::new();
     node.appoint("ola", json!({"operate": true}));
     let expires_at = inforce_api::time(node.now_ms + 10_000);
     let issue = Administration::IssueToken { name: name("ola"), expires_at };
     assert_eq!(node.act(&Actor::root(), "", issue), APPLIED);
-    let credential = Credential::Token(node.state.ledger.position());
+    let id = node.state.ledger.position();
+    let credential = Credential::Token(id);
     let ola = Actor { name: name("ola"), credential };
-    let [first, second] = [(); 2].map(|()| invite(&mut node, &ola));
+    let [first, second, third] = [(); 3].map(|()| invite(&mut node, &ola));
     node.now_ms += 20_000;
     assert!(first(&mut node));
     node.issue(&Actor::root(), "ola").unwrap();
     assert!(second(&mut node), "her new token has ended the enrolment token");
+    let revoke = Administration::Rights(RightsChange::RevokeToken { name: name("ola"), id });
+    assert_eq!(node.act(&Actor::root(), "", revoke), APPLIED);
+    assert!(!third(&mut node), "a revoked token's enrolment token works");
 }
