@@ -29,6 +29,8 @@ pub(crate) struct Service {
     /// One of its disks hangs.
     pub(crate) stalled: bool,
     pub(crate) waiting: bool,
+    /// The free bytes of its disk, if that is nearly full.
+    pub(crate) last_room: Option<u64>,
     /// The caches and separate relays that rely on the nodes.
     pub(crate) caches: u32,
     /// Those of them that have a link of their own to it.
@@ -54,6 +56,8 @@ pub(crate) struct Peers {
     pub(crate) stalled: AtomicBool,
     /// Whether this node's repair cannot end without an absent member (D4).
     pub(crate) waiting: AtomicBool,
+    /// See [`Service::last_room`].
+    pub(crate) last_room: Mutex<Option<u64>>,
     /// How much of the audit trail this node has.
     pub(crate) trail: Arc<CopyReport>,
     pub(crate) drain: Mutex<OwnDrain>,
@@ -72,6 +76,7 @@ impl Peers {
             wall_clock,
             stalled: AtomicBool::new(false),
             waiting: AtomicBool::new(false),
+            last_room: Mutex::default(),
             trail: Arc::default(),
             drain: Mutex::default(),
             drained_until: Mutex::new(Instant::now()),
@@ -89,6 +94,7 @@ impl Peers {
             vouching: grantor.is_vouching(now),
             stalled: self.stalled.load(Ordering::Relaxed),
             waiting: self.waiting.load(Ordering::Relaxed),
+            last_room: *self.last_room.lock(),
             caches,
             linked,
             trail: self.trail.get(),

@@ -11,6 +11,7 @@ pub(crate) mod housekeeping;
 pub(crate) mod intake;
 pub(crate) mod outbox;
 mod proposal;
+pub(crate) mod rations;
 mod scheduler;
 mod stager;
 
@@ -38,6 +39,7 @@ use self::dry_run::DryRuns;
 use self::intake::Unlogged;
 use self::outbox::Outbox;
 pub(crate) use self::proposal::Proposal;
+use self::rations::Rations;
 use crate::audit::Stamper;
 use crate::leases::{HOLDS_TIMEOUT, Leases};
 use crate::peers::Peers;
@@ -67,6 +69,12 @@ pub(crate) enum WriteError {
     /// Nothing was applied.
     #[error("you have used your allowance of the log and the audit trail, which refills with time")]
     Overdrawn,
+    /// Nothing was applied.
+    #[error(
+        "the nodes' disks are nearly full, and this is more than your share of what is left: an \
+         operator must make room"
+    )]
+    Rationed,
     /// Nothing was applied. A node that is leaving would never learn that the write is in force.
     #[error("this node is joining the cluster or has left it; use another")]
     OffTheRoster,
@@ -103,6 +111,7 @@ impl From<Unlogged> for WriteError {
         match why {
             Unlogged::Overloaded => Self::Overloaded,
             Unlogged::Overdrawn => Self::Overdrawn,
+            Unlogged::Rationed => Self::Rationed,
             Unlogged::Paused => Self::Paused,
             Unlogged::HeldBack => Self::HeldBack,
             Unlogged::Log(error) => Self::Log(error),
@@ -137,6 +146,7 @@ pub(crate) struct Writer {
     pub(crate) rights: SharedRights,
     pub(crate) outbox: Outbox,
     pub(crate) dry_runs: DryRuns,
+    pub(crate) rations: Rations,
     /// Whether the [founding wait](founding_wait) is over, or is known to be needless.
     pub(crate) has_waited: AtomicBool,
 }

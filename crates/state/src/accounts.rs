@@ -103,19 +103,3 @@ impl Accounts {
         self.0.remove(name);
     }
 }
-
-#[cfg(test)]
-#[test]
-#[should_panic(expected = "one writer may fill a disk of 1 TB")]
-fn known_issue_an_allowance_bounds_only_how_fast_a_writer_fills_the_disks() {
-    let allowance = Allowance::for_log(&Rights { change: true, ..Rights::default() });
-    let mut used = Used::default();
-    let mut logged = 0;
-    // No part of the trail may be trimmed for that long.
-    for now_ms in (0..365).map(|day| day * DAY_MS) {
-        let left = used.left(now_ms, allowance);
-        used.add(left.cast_signed(), now_ms, allowance);
-        logged += left;
-    }
-    assert!(logged < 1_000_000 * MB, "one writer may fill a disk of 1 TB");
-}

@@ -8,9 +8,10 @@ use crate::write::WriteError;
 impl From<WriteError> for Problem {
     fn from(error: WriteError) -> Self {
         match error {
-            WriteError::Overloaded | WriteError::Overdrawn | WriteError::HeldBack => {
-                Self::new(ProblemKind::Overloaded, error)
-            }
+            WriteError::Overloaded
+            | WriteError::Overdrawn
+            | WriteError::Rationed
+            | WriteError::HeldBack => Self::new(ProblemKind::Overloaded, error),
             WriteError::OffTheRoster
             | WriteError::JustFounded
             | WriteError::Paused

@@ -1,6 +1,7 @@
 //! Tests of whole nodes in one process, where holding a node's state keeps it from applying the log.
 
 mod costly;
+mod full_disks;
 mod starting;
 
 use std::sync::mpsc;

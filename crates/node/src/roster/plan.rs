@@ -197,6 +197,7 @@ mod tests {
         vouching: true,
         stalled: false,
         waiting: false,
+        last_room: None,
         caches: 8,
         linked: 8,
         trail: TrailCopy::Whole,

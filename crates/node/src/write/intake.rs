@@ -51,6 +51,7 @@ pub(super) type Logged = Result<(Position, Bytes), Unlogged>;
 pub(super) enum Unlogged {
     Overloaded,
     Overdrawn,
+    Rationed,
     Paused,
     HeldBack,
     Log(ProposeError),
@@ -188,6 +189,14 @@ impl Batch {
         let may_log = writer.rights.get().may_log(&demand.caller, is_protective, now_ms);
         (!may_log).then_some(Unlogged::Overdrawn)
     }
+
+    /// Takes its room on disks that are nearly full, or says that there is none.
+    pub(super) fn take_ration(&self, writer: &Writer) -> Result<(), Unlogged> {
+        let demand = &self.note.demand;
+        let bytes = self.commands.iter().map(|it| it.len() as u64).sum();
+        let fits = writer.take_ration(&demand.caller, bytes, demand.lane <= Lane::Revocation);
+        fits.then_some(()).ok_or(Unlogged::Rationed)
+    }
 }
 
 impl Driver {
@@ -308,7 +317,8 @@ impl Driver {
             Waiting::Submitted(batch) => {
                 let held_back = self.holds.hold_back(&batch.commands);
                 let all = (!held_back.contains(&false)).then_some(Unlogged::HeldBack);
-                if let Some(why) = batch.objection(&self.writer).or(all) {
+                let no_room = || batch.take_ration(&self.writer).err();
+                if let Some(why) = batch.objection(&self.writer).or(all).or_else(no_room) {
                     batch.refuse(why);
                     return None;
                 }

@@ -125,6 +125,7 @@ impl Shared {
         let arrived = Instant::now().into_std();
         let demand = batch.note.demand.clone();
         let mut turn = Some(self.admit(Some(batch), self.lines.to_run(&demand)).await?);
+        batch.take_ration(&self.writer)?;
         let mut job = Job::new(batch.commands[0].clone(), rand::random());
         let notice = self.intake.holds.notice();
         let mut stage = None;
