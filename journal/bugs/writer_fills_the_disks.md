@@ -1,13 +1,15 @@
-# Any writer can fill the nodes' disks
+# Any writer could fill the nodes' disks
 
-State: open.
+State: mended.
 
-**How it showed.** The threat model of a1a4c50e listed it as a limit. An administrator with `change` may log 24 GB a day, and twice that in revocations, while the trail is kept for at least a year.
+**How it showed.** The threat model of a1a4c50e listed it as a limit. An administrator with `change` may log 24 GB a day, and twice that in revocations, while the trail is kept for at least a year. Nodes whose disks are full exit, and every check is then refused.
 
 **Cause.** An allowance bounds a rate, and knows nothing of the disks.
 
-**Why it is not simply bounded.** The trail must record every revocation, and keep it. So with a finite disk some writer's revocation must in the end be refused, and nothing tells a hostile writer's from a busy one's.
+**Fix.** A node whose disk is nearly full gossips what is left. Once the majority needs such a disk, the leader gives each administrator [a ration](../../docs/ceiling.md#full-disks) of that. Shrinking the allowances would not have done, since a writer who stays below their rate of refill is never in debt. Refusing every grant would have let one writer stop all the others.
 
-**Fix.** None was tried. The harm could be moved onto the writer: nodes would gossip their free space, and the leader would shrink the allowances with it, so that the heaviest writer is stopped before anybody else. Until then, operators must watch the disks, and dismiss such a writer.
+**Test.** The node's `the_last_of_the_disks_is_rationed_and_root_is_not`, and those in `write/rations.rs`. They replace an expected failure that only added up the allowance.
 
-**Test.** `known_issue_an_allowance_bounds_only_how_fast_a_writer_fills_the_disks`, in the crate `state`. It adds up the allowance, and fills no disk.
+**Cost.** Gossip has one more field. While the disks are short, a large request needs the root token.
+
+**What remains.** Root can fill the disks, and so can dozens of administrators together. Each new leader gives out new rations of what is left then.

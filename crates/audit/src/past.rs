@@ -68,11 +68,23 @@ impl Reader {
 
     /// The position of the last record, up to `through`, that is no later than `at_ms`.
     fn position_at(&self, at_ms: u64, through: Position) -> Result<Position, ReadError> {
-        // A restore changes no fact, and is dated by an operator's machine, whose clock no node checks.
-        let had_happened = |it: &ChainedRecord| {
-            it.link.unix_ms <= at_ms
-                && !matches!(it.record().administration, Some(Administration::Restore {}))
-        };
+        let position = self.last_dated_by(at_ms, through)?;
+        for meta in self.metas(position, through) {
+            let records = self.segment(meta)?.between(position, through);
+            let Some(next) = records.iter().find(|it| tells_time(it)) else { continue };
+            let latest_ms = next.link.unix_ms;
+            let earliest_ms = latest_ms.saturating_sub(next.trailer().doubt_ms.unwrap_or(0));
+            if earliest_ms <= at_ms {
+                let [from, to] = [earliest_ms, latest_ms].map(inforce_api::time);
+                return Err(ReadError::Disputed(next.link.position, from, to));
+            }
+            break;
+        }
+        Ok(position)
+    }
+
+    fn last_dated_by(&self, at_ms: u64, through: Position) -> Result<Position, ReadError> {
+        let had_happened = |it: &ChainedRecord| it.link.unix_ms <= at_ms && tells_time(it);
         for meta in self.metas(Position::ZERO, through).rev().filter(|it| it.earliest_ms <= at_ms) {
             let records = self.segment(meta)?.between(Position::ZERO, through);
             if let Some(last) = records.iter().rev().find(|it| had_happened(it)) {
@@ -181,4 +193,9 @@ fn apply(ledger: &mut Ledger, changes: Vec<Op<'_>>) -> Result<(), inforce_ledger
     let id = &position.to_string();
     let request = Request { id, actor: "", reason: None, preconditions: Vec::new(), changes };
     ledger.apply(position, 0, &request).map(drop)
+}
+
+/// A restore changes no fact, and is dated by an operator's machine, whose clock no node checks.
+fn tells_time(linked: &ChainedRecord) -> bool {
+    !matches!(linked.record().administration, Some(Administration::Restore {}))
 }

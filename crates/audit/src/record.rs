@@ -1,7 +1,7 @@
 //! The events that the log's state machine reports, and their encoding as audit records.
 //!
-//! A record's encoding is what the chain hashes, so the order of its fields can never change. The
-//! [`ApiToken`] that its actor used, if any, follows the record, and is hashed with it.
+//! A record's encoding is what the chain hashes, so the order of its fields can never change. A
+//! [`Trailer`] follows the record, and is hashed with it.
 
 use bytes::Bytes;
 use inforce_api::{Administration, ApiToken, AuditOutcome};
@@ -10,7 +10,7 @@ use inforce_protocol::Position;
 use inforce_rights::{Act, EXPIRY_ACTOR};
 use serde::{Deserialize, Serialize};
 
-use crate::stored::EncodedRecord;
+use crate::stored::{EncodedRecord, Trailer};
 
 /// A node saw `position` come into force at `unix_ms`.
 ///
@@ -39,6 +39,8 @@ pub struct Event {
     pub position: Position,
     /// When, by the leader's clock.
     pub unix_ms: u64,
+    /// How much earlier it may have been, if the nodes' clocks disagreed.
+    pub doubt_ms: Option<u64>,
     /// The proposing node's latest in-force stamp.
     pub in_force: InForceStamp,
     /// Whether the request applied.
@@ -142,7 +144,8 @@ impl Event {
             effective: effects.map(|effects| effects.effective().to_vec()).unwrap_or_default(),
             implied: Vec::new(),
         };
-        EncodedRecord::new(record, &implied, self.api_token.as_ref())
+        let trailer = Trailer { doubt_ms: self.doubt_ms, api_token: self.api_token.clone() };
+        EncodedRecord::new(record, &implied, &trailer)
     }
 }
 

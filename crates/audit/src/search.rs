@@ -23,13 +23,28 @@ const PAGE_BYTES: usize = 6 << 20;
 impl Reader {
     /// One page of the entries that match `query`.
     pub fn search(&self, query: &AuditQuery) -> Result<AuditPage, ReadError> {
-        self.search_widely(query, &[], &[])
+        self.page(query, &[], &[])
     }
 
     /// The same, where what happened to one of `groups` counts as having happened to the subject. If
     /// it has `spellings`, which must include the folded one, it is a person, and is found in any case.
     /// The filters of earlier releases' segments can be asked only for those.
+    ///
+    /// It fails if a trim has overtaken the cursor, since the pages would have a hole between them.
     pub fn search_widely(
+        &self,
+        query: &AuditQuery,
+        spellings: &[Name],
+        groups: &[Name],
+    ) -> Result<AuditPage, ReadError> {
+        let trimmed = self.trimmed();
+        if query.oldest_first && query.after.is_some_and(|it| Position::ZERO < it && it < trimmed) {
+            return Err(ReadError::Trimmed(trimmed));
+        }
+        self.page(query, spellings, groups)
+    }
+
+    fn page(
         &self,
         query: &AuditQuery,
         spellings: &[Name],

@@ -10,7 +10,7 @@ use inforce_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Header, InForceStamp, Record};
-use crate::stored::EncodedRecord;
+use crate::stored::{EncodedRecord, Trailer};
 
 /// One record's place in the chain. The default is where the chain starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,9 +73,16 @@ impl ChainedRecord {
     }
 
     pub(crate) fn parts(&self) -> (Record<'_>, impl Fn() -> Option<ApiToken>) {
-        let (record, rest) =
-            self.stored.parts().expect("its hash shows that it is as it was encoded");
-        (record, move || postcard::from_bytes(rest).ok())
+        let (record, rest) = self.decode();
+        (record, move || Trailer::decode(rest).api_token)
+    }
+
+    pub(crate) fn trailer(&self) -> Trailer {
+        Trailer::decode(self.decode().1)
+    }
+
+    fn decode(&self) -> (Record<'_>, &[u8]) {
+        self.stored.parts().expect("its hash shows that it is as it was encoded")
     }
 }
 

@@ -20,6 +20,31 @@ const PACKED: u64 = 1 << 63;
 /// BLAKE3 is several times faster on pieces of this size than on single names.
 const HASHED_AT_ONCE: usize = 64 << 10;
 
+/// What follows a record. Each part is left out if there is none.
+pub(crate) struct Trailer {
+    /// See [`Event::doubt_ms`](crate::Event::doubt_ms).
+    pub(crate) doubt_ms: Option<u64>,
+    pub(crate) api_token: Option<ApiToken>,
+}
+
+impl Trailer {
+    /// It comes before a doubt. A token starts with its id, which is never 0.
+    const DOUBT: u8 = 0;
+
+    fn encode(&self) -> impl Iterator<Item = u8> {
+        let doubt = self.doubt_ms.map(|it| encode(&(Self::DOUBT, it)));
+        doubt.into_iter().chain(self.api_token.as_ref().map(encode)).flatten()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Self {
+        let (doubt_ms, token) = match postcard::take_from_bytes(bytes) {
+            Ok(((Self::DOUBT, doubt_ms), rest)) => (Some(doubt_ms), rest),
+            _ => (None, bytes),
+        };
+        Self { doubt_ms, api_token: postcard::from_bytes(token).ok() }
+    }
+}
+
 /// An encoded [`Record`].
 #[derive(Clone)]
 pub(crate) struct EncodedRecord {
@@ -29,14 +54,14 @@ pub(crate) struct EncodedRecord {
 }
 
 impl EncodedRecord {
-    /// Encodes a record that has no implied facts yet, with these, and then its `token`.
+    /// Encodes a record that has no implied facts yet, with these, and then its `trailer`.
     ///
     /// Only a record that fills a segment is packed. So the open segment holds none, and is as long
     /// in a snapshot as its metadata says.
     pub(crate) fn new<'a>(
         mut record: Record<'a>,
         implied: &'a Implied<String>,
-        token: Option<&ApiToken>,
+        trailer: &Trailer,
     ) -> Self {
         let spelled_out =
             implied.spelled_out(String::as_str).expect("the ledger has listed every name");
@@ -50,7 +75,7 @@ impl EncodedRecord {
             record.implied = spelled_out;
             encode(&record)
         };
-        bytes.extend(token.map(encode).unwrap_or_default());
+        bytes.extend(trailer.encode());
         Self { bytes: bytes.into_boxed_slice().into(), is_packed }
     }
 
@@ -135,7 +160,7 @@ mod tests {
         let outcome = AuditOutcome::Applied;
 
         let mut file = Vec::new();
-        Event { position, unix_ms: 0, in_force, outcome, kind, api_token: None }
+        Event { position, unix_ms: 0, doubt_ms: None, in_force, outcome, kind, api_token: None }
             .encode()
             .write(&mut file)
             .unwrap();

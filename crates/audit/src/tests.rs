@@ -31,6 +31,7 @@ impl Days {
         let event = Event {
             position,
             unix_ms: position.0 * DAY_MS,
+            doubt_ms: None,
             in_force: InForceStamp::default(),
             outcome: AuditOutcome::Applied,
             kind: EventKind::Act(Box::new(Act::new(Actor::root(), action, None))),

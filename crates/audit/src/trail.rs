@@ -145,12 +145,15 @@ impl Trail {
     /// How many of the oldest segments were written before `before_ms`.
     ///
     /// Segments with later timestamps count if time resumes after them where it had left off: their
-    /// clock was ahead. A later segment with a yet older timestamp shows only a clock behind.
+    /// clock was ahead. A later segment with a yet older timestamp shows only a clock behind, and so
+    /// does one after which time is back where those had left it.
     fn segments_before(&self, before_ms: u64, now_ms: u64) -> usize {
         let mut count = 0;
         let mut left_off_ms = None;
         for (index, SegmentMeta { after, latest_ms, .. }) in self.sealed.iter().enumerate() {
-            if (left_off_ms.unwrap_or(0)..before_ms).contains(latest_ms) {
+            let next = self.sealed.get(index + 1).unwrap_or(&self.open.meta);
+            let was_behind = left_off_ms.is_some() && after.unix_ms <= next.earliest_ms.min(now_ms);
+            if (left_off_ms.unwrap_or(0)..before_ms).contains(latest_ms) && !was_behind {
                 count = index + 1;
                 left_off_ms = None;
             } else if after.position == Position::ZERO && *latest_ms <= now_ms {

@@ -104,6 +104,7 @@ impl World {
         let event = Event {
             position,
             unix_ms: step * STEP_MS,
+            doubt_ms: None,
             in_force,
             outcome: AuditOutcome::Applied,
             kind,
@@ -181,6 +182,56 @@ fn trimming_costs_only_the_answers_before_it() {
     let too_early =
         trail.explain_at(&checks().next().unwrap(), time(22 * STEP_MS), &world.ledger.pin());
     assert!(matches!(too_early, Err(ReadError::Trimmed(_))));
+}
+
+#[test]
+fn a_search_fails_if_a_trim_overtakes_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let world = World::live(1, dir.path());
+    let act = Act::new(Actor::root(), Administration::Trim { before: time(30 * STEP_MS) }, None);
+    world.record(STEPS + 1, EventKind::Act(Box::new(act)));
+    let page = |after: Option<u64>| {
+        let query =
+            AuditQuery { after: after.map(Position), oldest_first: true, ..AuditQuery::default() };
+        world.trail().search_widely(&query, &[], &[]).map(|it| it.entries[0].position.0)
+    };
+    assert!(matches!([None, Some(0), Some(23)].map(page), [Ok(24), Ok(24), Ok(24)]));
+    assert!(matches!(page(Some(22)), Err(ReadError::Trimmed(_))), "its pages have a hole");
+}
+
+#[test]
+fn no_time_is_explained_that_an_entry_may_have_come_before_or_after() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut world = World::live(1, dir.path());
+    let position = Position(STEPS + 1);
+    let unix_ms = (STEPS + 9) * STEP_MS;
+    let token = ApiToken { id: Position(1), expires_at: time(0), issued_by: vec![name(1)] };
+    let act = Act::new(Actor::root(), Administration::Backup {}, None);
+    let event = Event {
+        position,
+        unix_ms,
+        doubt_ms: Some(4_000),
+        in_force: InForceStamp::default(),
+        outcome: AuditOutcome::Applied,
+        kind: EventKind::Act(Box::new(act)),
+        api_token: Some(token.clone()),
+    };
+    world.writer.record(vec![event.into()], position);
+    let request =
+        Request { id: "", actor: "root", reason: None, preconditions: vec![], changes: vec![] };
+    world.ledger.apply(position, 0, &request).unwrap();
+
+    let trail = world.trail();
+    let explain = |ms_before: u64| {
+        let at = time(unix_ms - ms_before);
+        trail.explain_at(&checks().next().unwrap(), at, &world.ledger.pin()).map(drop)
+    };
+    assert!(matches!([4_001, 0].map(explain), [Ok(()), Ok(())]));
+    assert!(matches!(
+        [4_000, 1].map(explain),
+        [Err(ReadError::Disputed(..)), Err(ReadError::Disputed(..))]
+    ));
+    assert_eq!(trail.search(&AuditQuery::default()).unwrap().entries[0].api_token, Some(token));
 }
 
 #[test]
@@ -293,7 +344,8 @@ fn trimmed_after(days: &[u64]) -> u64 {
         let unix_ms = day * DAY_MS;
         let in_force = InForceStamp::default();
         let outcome = AuditOutcome::Applied;
-        let event = Event { position, unix_ms, in_force, outcome, kind, api_token: None };
+        let event =
+            Event { position, unix_ms, doubt_ms: None, in_force, outcome, kind, api_token: None };
         writer.record(vec![event.into()], position);
     }
     writer.copy()().unwrap();
@@ -309,6 +361,8 @@ fn a_wrong_timestamp_neither_holds_up_a_trim_nor_takes_younger_entries_with_it()
         (&[11_000, 101, 106], 2),
         (&[100, 106, 107, 0, 108], 1),
         (&[106, 107, 0, 108], 0),
+        (&[100, 110, 140, 104, 140], 1),
+        (&[100, 110, 140, 104], 1),
     ] {
         assert_eq!(trimmed_after(days), trimmed, "{days:?}");
     }
@@ -325,6 +379,7 @@ fn a_sealed_segment_is_searched_for_the_issuers_of_its_tokens() {
     let event = Event {
         position,
         unix_ms: position.0 * STEP_MS,
+        doubt_ms: None,
         in_force: InForceStamp::default(),
         outcome: AuditOutcome::Applied,
         kind: backup(),

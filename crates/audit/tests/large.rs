@@ -20,6 +20,7 @@ fn trail_of<const N: usize>(requests: [Vec<Change>; N]) -> (Reader, TempDir) {
         let event = Event {
             position,
             unix_ms: 0,
+            doubt_ms: None,
             in_force: InForceStamp::default(),
             outcome: AuditOutcome::Applied,
             kind: EventKind::Write(request.encode().into(), ledger.take_effects()),

@@ -104,8 +104,13 @@ impl Committed {
 impl Committed {
     /// When the leader appended it, unless it is one of Raft's own.
     pub fn unix_ms(&self) -> Option<u64> {
+        Some(self.stamp()?.unix_ms)
+    }
+
+    /// Raft's own entries have none.
+    pub fn stamp(&self) -> Option<Stamp> {
         match self.body {
-            Body::Proposed { stamp, .. } | Body::Skipped { stamp, .. } => Some(stamp.unix_ms),
+            Body::Proposed { stamp, .. } | Body::Skipped { stamp, .. } => Some(stamp),
             Body::Blank | Body::Members { .. } => None,
         }
     }
@@ -153,4 +158,11 @@ pub struct Stamp {
     pub lead_ms: u64,
     /// The leader's monotonic clock. It compares only with other stamps of the same run.
     pub steady_ms: u64,
+}
+
+impl Stamp {
+    /// A time that had surely come, whatever a minority's clocks read, if enough clocks were heard.
+    pub fn witnessed_ms(self) -> Option<u64> {
+        self.unix_ms.checked_sub(self.lead_ms).filter(|&it| it > 0)
+    }
 }

@@ -20,6 +20,15 @@ use super::{At, Consequences, State};
 /// What the leader's search for a write has come to.
 type Found<'a> = (&'a Verdict, &'a Findings);
 
+impl At {
+    /// How much earlier than its stamp the entry may have been made, if the clocks were further
+    /// apart than a reading is delayed.
+    pub(crate) fn doubt_ms(self) -> Option<u64> {
+        let is_disputed = (1_000..self.unix_ms).contains(&self.lead_ms);
+        (is_disputed && self.edition >= Edition::Third).then_some(self.lead_ms)
+    }
+}
+
 impl State {
     /// Carries out a command, charges its sender whatever the
     /// outcome, and returns the reply.
@@ -170,9 +179,18 @@ impl State {
             }
         };
         if let Some(outcome) = audited(&outcome) {
-            consequences
-                .news
-                .push(Event { position, unix_ms, in_force, outcome, kind, api_token }.into());
+            consequences.news.push(
+                Event {
+                    position,
+                    unix_ms,
+                    doubt_ms: at.doubt_ms(),
+                    in_force,
+                    outcome,
+                    kind,
+                    api_token,
+                }
+                .into(),
+            );
         }
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
     }

@@ -71,7 +71,7 @@ impl State {
 
     pub(super) fn sweep_old_leavers(
         &mut self,
-        At { position, unix_ms, .. }: At,
+        at @ At { position, unix_ms, .. }: At,
         in_force: InForceStamp,
         consequences: &mut Consequences,
     ) -> io::Result<()> {
@@ -105,9 +105,18 @@ impl State {
         consequences.delta.merge(delta);
         let kind = EventKind::Write(request.encode().into(), self.ledger.take_effects());
         let outcome = AuditOutcome::Applied;
-        consequences
-            .news
-            .push(Event { position, unix_ms, in_force, outcome, kind, api_token: None }.into());
+        consequences.news.push(
+            Event {
+                position,
+                unix_ms,
+                doubt_ms: at.doubt_ms(),
+                in_force,
+                outcome,
+                kind,
+                api_token: None,
+            }
+            .into(),
+        );
         Ok(())
     }
 

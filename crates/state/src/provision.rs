@@ -172,9 +172,18 @@ impl State {
         let in_force = *in_force;
         let outcome = judged.outcome();
         let api_token = self.administrators.token(actor.credential);
-        consequences
-            .news
-            .push(Event { position, unix_ms, in_force, outcome, kind, api_token }.into());
+        consequences.news.push(
+            Event {
+                position,
+                unix_ms,
+                doubt_ms: at.doubt_ms(),
+                in_force,
+                outcome,
+                kind,
+                api_token,
+            }
+            .into(),
+        );
         Ok(encode_answer(&judged.answer(true)))
     }
 

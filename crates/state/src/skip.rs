@@ -20,11 +20,11 @@ impl State {
         consequences: &mut Consequences,
     ) -> io::Result<()> {
         let &Skipped { position, maybe_acknowledged, .. } = skipped;
+        let at = At { position, unix_ms, lead_ms, ..self.latest };
         let entry = self.after_skip.as_mut().map(|it| std::mem::take(&mut it.skipped));
         let entry = entry.unwrap_or_default();
         let in_force = match Command::decode(&entry) {
             Ok((Command::Stage(command), rest)) if self.only_carries(position, &command) => {
-                let at = At { position, unix_ms, lead_ms, ..self.latest };
                 self.execute_stage(at, command, entry.slice_ref(rest), consequences)?;
                 InForceStamp::default()
             }
@@ -40,7 +40,15 @@ impl State {
         let kind =
             EventKind::Act(Box::new(Act::new(Actor { name, ..Actor::root() }, action, None)));
         let outcome = AuditOutcome::Applied;
-        let event = Event { position, unix_ms, in_force, outcome, kind, api_token: None };
+        let event = Event {
+            position,
+            unix_ms,
+            doubt_ms: at.doubt_ms(),
+            in_force,
+            outcome,
+            kind,
+            api_token: None,
+        };
         consequences.news.push(event.into());
         Ok(())
     }

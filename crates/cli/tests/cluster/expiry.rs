@@ -244,6 +244,26 @@ async fn a_leader_whose_clock_is_years_ahead_ends_no_grant_or_token_and_trims_no
     assert!(metric(&cluster, leader, "inforce_wall_clock_skew_seconds ").await > 9e8);
 }
 
+#[tokio::test]
+async fn a_leader_whose_clock_is_seconds_ahead_makes_no_change_pass_for_a_later_one() {
+    let cluster = with_false_clocks().await;
+    let leader = move_leaders_clock(&cluster, 4).await;
+    let url = &cluster.nodes()[leader].url;
+    cluster.inforce(&format!("backup monday --url {url}")).run().await.succeeded();
+    let backup = inforce_log::Backup::open(&cluster.dir().join("monday")).unwrap();
+    assert!(backup.time() <= std::time::SystemTime::now(), "a restore's gap would start late");
+
+    let ana = reader("ana");
+    cluster.write([ana.clone().grant()]).await;
+    let line =
+        format!("audit explain ana {} {} --at {}", ana.action, ana.resource, Timestamp::now());
+    let said = cluster.inforce(&line).run().await;
+    assert!(
+        said.stdout.contains("by the grant") || said.stderr.contains("clocks disagreed"),
+        "{said:?}"
+    );
+}
+
 /// With 5 nodes, any majority that the leader hears outvotes it, however slow the others are.
 #[tokio::test]
 async fn a_leader_whose_clock_is_seconds_off_ends_no_grant_and_dates_no_change_too_early() {

@@ -101,7 +101,15 @@ impl State {
         if let Some((outcome, request)) = decision.record {
             let effects = (outcome == AuditOutcome::Applied).then(|| self.ledger.take_effects());
             let kind = EventKind::Write(request, effects.unwrap_or_default());
-            let event = Event { position, unix_ms, in_force, outcome, kind, api_token };
+            let event = Event {
+                position,
+                unix_ms,
+                doubt_ms: at.doubt_ms(),
+                in_force,
+                outcome,
+                kind,
+                api_token,
+            };
             consequences.news.push(event.into());
         }
         Ok(decision.reply)

@@ -308,9 +308,18 @@ impl State {
         }
         let kind = EventKind::Write(request.encode().into(), self.ledger.take_effects());
         let api_token = self.administrators.token(actor.credential);
-        consequences
-            .news
-            .push(Event { position, unix_ms, in_force, outcome, kind, api_token }.into());
+        consequences.news.push(
+            Event {
+                position,
+                unix_ms,
+                doubt_ms: at.doubt_ms(),
+                in_force,
+                outcome,
+                kind,
+                api_token,
+            }
+            .into(),
+        );
         Ok(())
     }
 }

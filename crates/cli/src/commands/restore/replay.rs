@@ -22,7 +22,7 @@ pub(super) struct Archive {
 pub(super) struct Reach {
     /// The old cluster's last position that the new one holds.
     pub(super) position: Position,
-    /// Every change that was acknowledged before this time, by the leaders' clocks, is restored.
+    /// Every change that was acknowledged before this time, by most nodes' clocks, is restored.
     pub(super) time: Timestamp,
     /// Why later changes of the old cluster may be missing, unless a seal proves that it made none.
     pub(super) gap: Option<String>,
@@ -86,7 +86,7 @@ impl Reach {
             };
             state.apply(entry)?;
             self.position = entry.position;
-            self.time = entry.unix_ms().map_or(self.time, time);
+            self.time = entry.stamp().and_then(|it| it.witnessed_ms()).map_or(self.time, time);
             reader.advance();
         }
     }
