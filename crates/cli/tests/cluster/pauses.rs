@@ -291,3 +291,14 @@ async fn an_attempt_that_only_a_link_has_held_up_is_made_again_and_applies() {
     assert_eq!(connection.status().await, 200);
     assert_eq!(scene.cluster.export().await.len(), 2);
 }
+
+/// No connection from the leader carries the one long entry, and that of its heartbeats lasts a minute.
+#[tokio::test]
+async fn a_leader_that_gets_only_its_heartbeats_through_is_replaced() {
+    let scene = Scene::set().await;
+    scene.cluster.network.set_from(scene.leader.name.as_str(), Flow::Choked(90_000));
+    let grants = Vec::from_iter((0..500).map(|nth| reader(format!("{nth:0200}")).grant()));
+    let _long = scene.send(&scene.other, &json!({"id": "long", "changes": grants})).await;
+    sleep(FROZEN).await;
+    scene.revoke().await;
+}
