@@ -171,20 +171,33 @@ impl Relays {
     /// The caches of a relay that has gone count as fenced only if its site has no other to take them.
     pub(super) fn census(&self, now: Moment, position: Position) -> Census {
         let has_relay = |site| self.rows().any(|it| it.about.site == site && it.is_present(now));
+        let has_reported =
+            |row: &RelayRow| row.is_present(now) && row.account.applied() >= position;
         let of = |row: &RelayRow| {
             let count = row.about.census;
-            let is_present = row.is_present(now);
-            if is_present && row.account.applied() >= position {
+            if has_reported(row) {
                 count
-            } else if is_present || !has_relay(row.about.site) {
+            } else if row.is_present(now) || !has_relay(row.about.site) {
                 Headcount { fenced: count.at_home, ..count }
             } else {
                 Headcount::default()
             }
         };
-        let all: Headcount = self.rows().filter(|row| row.about.left_at.is_none()).map(of).sum();
+        let rows = || self.rows().filter(|row| row.about.left_at.is_none());
+        let all: Headcount = rows().map(of).sum();
         let fenced = all.fenced.min(all.registered);
-        Census { caches: all.registered - fenced, fenced }
+        let caches = all.registered - fenced;
+        let has_just_failed = |row: &RelayRow| {
+            row.about.wants_lease && !has_reported(row) && now.since(row.about.heard_at) < LATELY
+        };
+        if !rows().any(has_just_failed) {
+            return Census { caches, fenced };
+        }
+        // Its caches have moved, and have yet to register anew. So only their homes know of them.
+        let at_homes: Headcount = rows().filter(|row| has_reported(row)).map(of).sum();
+        let caches = caches.max(at_homes.at_home.saturating_sub(at_homes.fenced));
+        let unaccounted = all.registered.saturating_sub(caches);
+        Census { caches, fenced: unaccounted.max(at_homes.fenced).min(fenced) }
     }
 
     /// The incarnation of each relay that was heard last, unless it has left.

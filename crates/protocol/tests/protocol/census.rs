@@ -1,12 +1,12 @@
 //! Which caches a write's reply counts as fenced, as caches fall silent and others arrive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use inforce_protocol::ToNode;
 use inforce_protocol::cache::Settings;
 
 use crate::waits::fleet;
-use crate::world::{At, Message, World, ms};
+use crate::world::{At, Message, ONE, World, ms};
 
 #[derive(Clone, Copy)]
 struct Cache {
@@ -117,4 +117,58 @@ fn a_cache_that_is_between_two_homes_still_counts() {
         let count = world.nodes[unreached].grantor.link_count(world.now);
         assert!(count.linked < count.caches, "{count:?}");
     }
+}
+
+/// Each count of `[caches, fenced]` that writes to 9 caches get, in the 4 s after the home of the first
+/// has had a `fault`.
+fn counts_after(fault: impl FnOnce(&mut World, usize)) -> Vec<[u32; 2]> {
+    let mut world = fleet(9);
+    let home = world.home(0);
+    fault(&mut world, home);
+    let first = world.commit(ONE);
+    let mut counts = BTreeSet::new();
+    for _ in 0..800 {
+        world.commit(ONE);
+        world.run(ms(5));
+        let census = world.in_force.census;
+        counts.extend((world.in_force.position >= first).then_some([census.caches, census.fenced]));
+    }
+    Vec::from_iter(counts)
+}
+
+#[test]
+fn every_write_counts_the_caches_of_a_frozen_relay_at_their_new_homes() {
+    assert_eq!(counts_after(World::freeze_machine), [[9, 0]]);
+}
+
+#[test]
+fn a_frozen_relay_hides_no_frozen_cache_of_another() {
+    let counts = counts_after(|world, relay| {
+        let other = (0..9).find(|&cache| world.home(cache) != relay);
+        world.freeze(other.map(At::Cache));
+        world.freeze_machine(relay);
+    });
+    assert_eq!(counts, [[8, 1]]);
+}
+
+#[test]
+#[should_panic(expected = "a write miscounts")]
+fn known_issue_a_cache_that_fails_with_its_relay_is_soon_not_counted() {
+    let counts = counts_after(|world, relay| {
+        world.freeze([At::Cache(0)]);
+        world.freeze_machine(relay);
+    });
+    assert_eq!(counts, [[8, 1]], "a write miscounts");
+}
+
+#[test]
+#[should_panic(expected = "a write miscounts")]
+fn known_issue_a_relay_that_has_lost_only_its_caches_counts_them_as_fenced() {
+    let counts = counts_after(|world, relay| {
+        world.hold(move |from, to, _| match (from, to) {
+            (At::Cache(_), other) | (other, At::Cache(_)) => other == At::Relay(relay),
+            _ => false,
+        });
+    });
+    assert_eq!(counts, [[9, 0]], "a write miscounts");
 }
