@@ -1,6 +1,6 @@
 # A distant site refuses checks when all its relays fall silent
 
-State: open in part. It is mended up to a round trip of 300 ms.
+State: open in part. It is mended for silent relays, and for relays that lose the nodes up to a round trip of 300 ms.
 
 **How it showed.** Independent testing of `a1a4c50e` froze both relays of a site at 150 ms. Its servers reached every node, so promise 16 allows no refusal. At `3a806dc3`, on 3 busy cores, 13 checks were still refused, from 1.01 to 1.25 s after the fault. A second scene refused 1 check of 47.
 
@@ -12,5 +12,10 @@ State: open in part. It is mended up to a round trip of 300 ms.
 
 **Cost.** One link and one probe a second for each cache of a site, spread over the nodes.
 
-**What remains.** A relay that trusts no clock takes a round trip over each answer, so its silence shows only after that. In the second scene, nothing was refused at 300 ms, and 1 check of 18 at 450 ms.
-The test is `known_issue_a_very_distant_site_without_clocks_refuses_when_its_relays_fall_silent`.
+**Relays that trust no clock** take a round trip over each lease, so their silence showed only after that. In the second scene, nothing was refused at 300 ms, and 1 check of 18 at 450 ms.
+A cache now asks such a relay every 50 ms how it is, if its round trip is over 250 ms, and turns to the node once an answer is 150 ms late. That costs 20 messages a second within the site.
+`a_very_distant_site_without_clocks_refuses_nothing_when_its_relays_fall_silent` holds it up to 700 ms.
+
+**What remains.** If such relays run and lose the nodes, nobody in the site can know that before a round trip has passed, and the node's answer takes a second one. At 500 ms those two exceed the grace period.
+Only asking the nodes all the time would avoid that, and each server would then take the log over the site's line, which the relays are there to prevent.
+The test is `known_issue_a_very_distant_site_without_clocks_refuses_when_its_relays_lose_the_nodes`.

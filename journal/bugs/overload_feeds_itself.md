@@ -75,4 +75,17 @@ In the test that is expected to fail, a relay's queue is 1.5 s long after 110 ms
 | and no move to a relay that is as slow | 0.8 s | 1.2 s, and falling | 2.5 s |
 
 The queue stops growing, but checks are still refused, so it was not kept. Every cache follows all three relays before its first late answer shows that they are only busy, and each relay then sends it ranges too.
-So we think that the cure lies at the relay, which could take no new followers while most reports of its own are overdue. That was not tried.
+
+## A window at the relay
+
+No rule of the caches' can come in time. In 14 variants of one that spaces requests by the queueing, the queue was 0.7 s or more after 60 ms, and the longest lapse 2.6 to 4.4 s.
+[A second attempt](../attempts/window-at-the-relay.patch) adds a window, as in TCP. Once 250 messages have followed the last range that was reported, the relay sends only one a millisecond.
+
+| draft | the queue after 110 ms | after 3 s | the longest lapse in 6 s |
+| --- | --- | --- | --- |
+| a window of 250 | 0.3 s | none | 1.5 s |
+| a window of 500 | 0.5 s | none | 6 s |
+| **a window of 250, and spaced requests** | 0.3 s | 18 ms | 0.7 s |
+
+So a design exists that refuses nothing in this scene. It was not kept, since 4 of the protocol's tests then fail, among them those of a stampede and of a fleet whose servers are all slow.
+Only ranges are reported, so the relay cannot tell a full line from slow or frozen caches, and throttles the leases and answers that they need. It would take a receipt for every grant, and runs of real fleets on an idle machine.

@@ -1,6 +1,6 @@
 # A slow server changed feeders in the middle of a range, for ever
 
-State: open, in part.
+State: mended.
 
 **How it showed.** A server got 300 kB a second, and one request brought 3 MB. After 62 s it had been sent 19 MB, and still refused.
 
@@ -10,7 +10,10 @@ State: open, in part.
 
 **Test.** The protocol's `a_cache_keeps_its_home_for_as_long_as_a_long_range_trickles_in` fails if bytes are no news. `a_range_with_long_pauses_is_borne_in_the_end_and_one_that_has_stopped_is_still_given_up` fails if the patience does not grow. `link` has `a_long_message_shows_progress_before_it_is_whole`.
 No test follows that news from the link to the replica, or holds the same for a relay's source.
-Under [the lease tree](../lease-tree.md), a cache that has no lease bears pauses of only about 0.8 s, and not 4 s. In that second test's scene, with pauses of 1 s, it changed homes 26 times in 20 s, as often as with no bytes at all.
+
+**It came back with [the lease tree](../lease-tree.md).** A cache without a lease bore pauses of only 0.8 s. With pauses of 1 s it changed homes 26 times in 20 s. If the grants paused too, it bore only 250 ms.
+The first limit now doubles up to 2 s. And each home that is left in the middle of a range doubles the silence that the next is forgiven, from 500 ms, once it has sent part of that range. A link that is silent for 2 s is still dialed anew, as H4 demands.
+The tests are `a_range_is_not_begun_anew_for_ever_whatever_pauses_a_living_link_makes` and `a_long_range_arrives_over_a_line_that_keeps_pausing`.
 
 **Cost.** If two feeders in a row fail in the middle of one range, the second is left after about 1 s and not 500 ms. If the second only crawls, it is kept until that range has arrived.
 

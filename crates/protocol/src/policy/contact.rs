@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::length::Distance;
+use super::pacer::LONGEST_ROUND;
 use super::tuning::{CACHE_PROBES_EVERY, REDIAL_AFTER};
 use crate::{Grant, Moment, Position, Readiness, RelayId, Want};
 
@@ -21,6 +22,10 @@ const TIMES_QUEUED: u32 = 8;
 
 /// A relay that cannot serve is asked this often. An empty node counts on hearing from caches (D3).
 const PROBE_UNREADY_EVERY: Duration = Duration::from_millis(500);
+
+/// A site's relay that trusts no clock takes a round trip to the nodes over each lease. If that is longer
+/// than any round, a cache that follows it asks this often how it is, which it answers at once.
+const WATCH_EVERY: Duration = Duration::from_millis(50);
 
 /// A relay whose answer is this much overdue counts as silent.
 const SILENT_AFTER: Duration = Duration::from_millis(250);
@@ -70,6 +75,8 @@ pub(crate) struct Contact {
     /// It has said that it cannot, and is not asked again until then.
     pub(crate) compacted_until: Moment,
     pub(crate) shunned_until: Moment,
+    /// Until then its silence is taken for a pause in the range that it is sending.
+    pub(crate) may_pause_until: Moment,
     /// When the cache gave up waiting for its grant, unless it has answered since.
     pub(crate) given_up_at: Option<Moment>,
     /// Until then it may hold a write back for the cache's report.
@@ -105,6 +112,7 @@ impl Contact {
             lacks_log: false,
             compacted_until: Moment::ZERO,
             shunned_until: Moment::ZERO,
+            may_pause_until: Moment::ZERO,
             given_up_at: None,
             owed_until: Moment::ZERO,
             reported: Position::ZERO,
@@ -201,7 +209,7 @@ impl Contact {
             self.advanced_at = now;
         }
         let every = if grant.readiness.grants() { CACHE_PROBES_EVERY } else { PROBE_UNREADY_EVERY };
-        self.probe_at = now + every;
+        self.probe_at = now + if self.is_watched() { WATCH_EVERY } else { every };
         let round_trip = now.since(sent).saturating_sub(grant.held).min(REDIAL_AFTER);
         // Two clocks that differ in rate would make some of the time held look like a queue.
         self.queued = round_trip.saturating_sub(self.distance.get() + grant.held / 4);
@@ -246,7 +254,20 @@ impl Contact {
         let unanswered = self.unanswered_since? + self.next_turn.max(self.cycle) + SILENT_AFTER;
         let last_chance = SILENT_AFTER_FAILING + CYCLES_AFTER_FAILING * self.cycle.max(self.queued);
         let at = self.failed_at.map_or(unanswered, |at| unanswered.min(at + last_chance));
-        Some(at + 2 * self.distance.get())
+        Some((at + 2 * self.distance.get()).max(self.may_pause_until))
+    }
+
+    fn is_watched(&self) -> bool {
+        !self.is_node()
+            && self.talk.is_some()
+            && self.readiness.grants()
+            && self.cycle > LONGEST_ROUND
+    }
+
+    /// When a relay that is [watched](WATCH_EVERY) should have answered.
+    pub(crate) fn news_due_at(&self) -> Option<Moment> {
+        let asked = self.unanswered_since.filter(|_| self.is_watched())?;
+        Some(asked + WATCH_EVERY + self.distance.get() + self.queued)
     }
 
     pub(crate) fn is_silent(&self, now: Moment) -> bool {

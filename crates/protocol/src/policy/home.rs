@@ -17,6 +17,7 @@ use self::lifeline::Lifeline;
 use super::contact::{ASK_EVERY, Contact};
 use super::length::{Lateness, asked_by_cache, least_for_cache};
 use super::rank;
+use super::tuning::REDIAL_AFTER;
 use crate::cache::{Motive, Move};
 use crate::{
     Backoff, GRACE_PERIOD, Grant, Incarnation, LeaseLength, Moment, NodeAddress, NodeName,
@@ -43,8 +44,8 @@ const CYCLES_WHEN_BUSY: u32 = 6;
 /// How long a home may send nothing of the log that it has. Each move starts a long range again.
 const FEED_PATIENCE: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(4));
 
-/// It has only one part in this many of that, once the lease is running out for lack of that log.
-const STARVING_ONE_IN: u32 = 5;
+/// It has only this long, once the lease is running out for lack of that log.
+const STARVING_PATIENCE: Backoff = Backoff::new(Duration::from_millis(100), REDIAL_AFTER);
 
 /// While bytes come this often, the grants are taken to be stuck behind them.
 const FLOWING: Duration = Duration::from_millis(250);
@@ -97,6 +98,8 @@ struct Stay {
     applied: Position,
     /// Until then a transfer excuses late grants.
     flowing_until: Moment,
+    /// Whether part of a range has come, which a move would give up.
+    is_mid_range: bool,
     /// The oldest round that it was asked to confirm and has not, and since when it has sent no lease.
     confirming: Option<(u64, Moment)>,
 }
@@ -121,6 +124,8 @@ pub(crate) struct Homes {
     /// Moves since the last lease, and since the last range.
     moves: u32,
     stalls: u32,
+    /// How many homes it has left in the middle of a range, since the last range.
+    restarts: u32,
     /// Until then a late grant is put down to overload.
     busy_until: Moment,
     review_at: Moment,
@@ -159,6 +164,7 @@ impl Homes {
             lease: Duration::ZERO,
             moves: 0,
             stalls: 0,
+            restarts: 0,
             busy_until: Moment::ZERO,
             review_at: now,
             site_well_at: now,
@@ -293,6 +299,11 @@ impl Homes {
         }
         if let Some(stay) = self.stay.as_mut().filter(|stay| stay.contact == index) {
             stay.fed_at = now;
+            stay.is_mid_range = upto.is_none();
+            // A range that has paused at other homes too pauses on the cache's own line.
+            if let Some(restarts) = self.restarts.checked_sub(1).filter(|_| stay.is_mid_range) {
+                contact.may_pause_until = now + FEED_PATIENCE.delay(restarts);
+            }
             let pause = if is_flowing { FLOWING + contact.distance.get() } else { Duration::ZERO };
             if is_flowing || now < stay.flowing_until {
                 stay.flowing_until = now + pause.max(JITTER);
@@ -325,7 +336,9 @@ impl Homes {
     /// Workers can see more of the log.
     pub(crate) fn note_published(&mut self) {
         self.stalls = 0;
+        self.restarts = 0;
         for contact in &mut self.contacts {
+            contact.may_pause_until = Moment::ZERO;
             contact.lacks_log = false;
             contact.compacted_until = Moment::ZERO;
             if let Some(talk) = &mut contact.talk {
@@ -370,6 +383,7 @@ impl Homes {
             }
         }
         if !self.is_listening {
+            self.heed_mute_home(now);
             self.reconsider(now, cache, nodes);
         }
         self.register(now);
@@ -382,6 +396,7 @@ impl Homes {
         let own = [
             self.give_up_at(now, cache),
             self.stall_at(cache),
+            self.home_mute_at(),
             self.left.and(Some(self.review_at)),
             self.is_listening.then(|| now + JITTER),
             self.has_site.then_some(self.lifeline.site_overdue_at),
@@ -425,7 +440,8 @@ impl Homes {
         let best = self.best(now, is_overdue || has_stalled, |_| true);
         // Each move gives up the answer that is on its way, which may take the relay a whole cycle.
         let is_busy = self.stay.as_ref().zip(self.home()).is_some_and(|(stay, home)| {
-            let is_at_work = now < stay.flowing_until.max(stay.since + 2 * home.cycle);
+            let is_at_work = now < stay.flowing_until.max(stay.since + 2 * home.cycle)
+                || now < home.may_pause_until;
             is_at_work && home.is_well(now) && now >= home.compacted_until
         });
         if is_overdue || has_stalled || best != home && !is_busy {
@@ -457,6 +473,7 @@ impl Homes {
     }
 
     fn end_stay(&mut self, now: Moment, motive: Motive) {
+        self.restarts += u32::from(self.stay.as_ref().is_some_and(|stay| stay.is_mid_range));
         if let Some(stay) = self.stay.take().filter(|_| !self.lease.is_zero()) {
             let relay = self.contacts[stay.contact].id;
             self.last_tried = Some(relay);
@@ -483,6 +500,7 @@ impl Homes {
             fed_at: now,
             applied: Position::ZERO,
             flowing_until: Moment::ZERO,
+            is_mid_range: false,
             confirming: None,
         });
     }
@@ -548,7 +566,8 @@ impl Homes {
         let cycle = || self.contacts.iter().map(|it| it.queued).fold(home.cycle, Duration::max);
         let excused = (now < self.busy_until)
             .then(|| latest.min(stay.grant_due + CYCLES_WHEN_BUSY * cycle()));
-        Some(excused.into_iter().fold(failed_at, Moment::max).max(stay.flowing_until))
+        let flowing_until = stay.flowing_until.max(home.may_pause_until);
+        Some(excused.into_iter().fold(failed_at, Moment::max).max(flowing_until))
     }
 
     /// When the home has kept the log to itself for too long.
@@ -558,8 +577,11 @@ impl Homes {
         is_starved.then(|| {
             let since = stay.fed_at + 2 * home.distance.get();
             let patience = FEED_PATIENCE.delay(self.stalls);
-            let soonest = since + (patience / STARVING_ONE_IN + 2 * home.cycle).min(patience);
-            (cache.deadline - self.lease / 2).clamp(soonest, since + patience)
+            let soonest =
+                since + (STARVING_PATIENCE.delay(self.stalls) + 2 * home.cycle).min(patience);
+            (cache.deadline - self.lease / 2)
+                .clamp(soonest, since + patience)
+                .max(home.may_pause_until)
         })
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use inforce_protocol::{DEFAULT_LONGEST_LEASE, GRACE_PERIOD};
 
 use crate::waits::fleet;
-use crate::world::{At, BURST, PROMPT, World, ms};
+use crate::world::{At, BURST, Message, PROMPT, World, ms};
 
 /// How often a cache changes homes in 20 s, while bytes of a long range come `every` so many ms.
 fn moves_during_a_range(every: u64) -> usize {
@@ -39,6 +39,53 @@ fn a_cache_keeps_its_home_for_as_long_as_a_long_range_trickles_in() {
 fn a_range_with_long_pauses_is_borne_in_the_end_and_one_that_has_stopped_is_still_given_up() {
     let [pausing, stopped] = [600, u64::MAX].map(moves_during_a_range);
     assert!(pausing <= 4 && stopped >= 7, "{pausing} and {stopped} moves");
+}
+
+/// Whether a range arrives in 60 s that needs 8 spurts from one home, on a line that carries nothing at
+/// all for `pause` ms between them.
+fn arrives_in_spurts(pause: u64) -> bool {
+    let mut world = fleet(1);
+    let is_range = |_, to, it: &Message| to == At::Cache(0) && it.is_range();
+    world.hold(is_range);
+    world.commit(40 * BURST);
+    let mut home = None;
+    let mut spurts = 0;
+    for elapsed in (0..60_000).step_by(10) {
+        match (elapsed % (pause + 50), home) {
+            (0, _) => {
+                world.hold(is_range);
+                world.release_member(At::Cache(0));
+            }
+            (40, Some(relay)) => {
+                world.tell_cache(0, |replica, now| replica.bytes_arrived(now, relay));
+                spurts += 1;
+            }
+            (50, _) => world.hold(|_, to, _| to == At::Cache(0)),
+            _ => {}
+        }
+        world.run(ms(10));
+        if std::mem::replace(&mut home, world.caches[0].replica.home()) != home {
+            spurts = 0;
+        } else if spurts == 8 {
+            return true;
+        }
+    }
+    false
+}
+
+#[test]
+fn a_long_range_arrives_over_a_line_that_keeps_pausing() {
+    let lost =
+        [150, 300, 600, 1_000, 1_500, 1_900].into_iter().filter(|&it| !arrives_in_spurts(it));
+    assert_eq!(Vec::from_iter(lost), [0; 0], "with these pauses it never arrives");
+}
+
+#[test]
+fn a_range_is_not_begun_anew_for_ever_whatever_pauses_a_living_link_makes() {
+    for pause in [150, 300, 1_000, 1_500, 1_900] {
+        let moves = moves_during_a_range(pause);
+        assert!(moves <= 7, "{moves} moves, with pauses of {pause} ms");
+    }
 }
 
 #[test]

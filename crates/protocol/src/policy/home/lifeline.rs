@@ -73,6 +73,19 @@ impl Lifeline {
 }
 
 impl Homes {
+    /// When a home that is slow to grant will have shown, by its silence, that no lease is coming.
+    pub(super) fn home_mute_at(&self) -> Option<Moment> {
+        let flowing_until = self.stay.as_ref()?.flowing_until;
+        Some((self.home()?.news_due_at()? + SITE_OVERDUE_AFTER).max(flowing_until))
+    }
+
+    /// A second wait for so distant a lease would outlast the grace period, so the node is asked too.
+    pub(super) fn heed_mute_home(&mut self, now: Moment) {
+        if self.home_mute_at().is_some_and(|at| at <= now) {
+            self.lifeline.site_overdue_at = self.lifeline.site_overdue_at.min(now);
+        }
+    }
+
     fn is_site_overdue(&self, now: Moment) -> bool {
         self.has_site && now >= self.lifeline.site_overdue_at
     }

@@ -80,29 +80,51 @@ fn freeze_its_node(world: &mut World) {
     world.freeze_machine((0..3).find(|&number| Some(node(number)) == lifeline).unwrap());
 }
 
-/// Relays that trust no clock freeze just after a grant, as a check begins that needs a confirmation.
-fn confirm_beside_frozen_relays(round_trip_ms: u64) {
-    let (mut world, site) = site_at(round_trip_ms, false);
+fn freeze_relays(world: &mut World) {
+    world.freeze((world.nodes.len()..world.relays.len()).map(At::Relay));
+}
+
+/// Relays that trust no clock `fail` just after a grant, as a check begins that needs a confirmation.
+fn confirm_as_relays_fail(round_trip_ms: u64, fail: fn(&mut World)) {
+    let (mut world, _) = site_at(round_trip_ms, false);
     let deadline = world.caches[0].deadline;
     while world.caches[0].deadline == deadline {
         world.run(ms(1));
     }
-    world.freeze(site.into_iter().map(At::Relay));
+    fail(&mut world);
     let round = Round { number: 1, nonce: 1 };
     world.tell_cache(0, |replica, now| replica.begin_round(now, round, true));
     world.run(GRACE_PERIOD);
-    assert_eq!(world.caches[0].confirmed, 1, "checks outwait the grace period");
+    assert_eq!(world.caches[0].confirmed, 1, "checks outwait the grace period at {round_trip_ms}");
 }
 
 #[test]
 fn a_node_confirms_the_round_that_a_distant_sites_relays_leave_unanswered() {
-    confirm_beside_frozen_relays(300);
+    confirm_as_relays_fail(300, freeze_relays);
+    confirm_as_relays_fail(300, cut_relays_from_nodes);
+}
+
+#[test]
+fn a_very_distant_site_without_clocks_refuses_nothing_when_its_relays_fall_silent() {
+    for round_trip in [400, 500, 600, 700] {
+        confirm_as_relays_fail(round_trip, freeze_relays);
+    }
 }
 
 #[test]
 #[should_panic(expected = "checks outwait the grace period")]
-fn known_issue_a_very_distant_site_without_clocks_refuses_when_its_relays_fall_silent() {
-    confirm_beside_frozen_relays(500);
+fn known_issue_a_very_distant_site_without_clocks_refuses_when_its_relays_lose_the_nodes() {
+    confirm_as_relays_fail(500, cut_relays_from_nodes);
+}
+
+#[test]
+fn a_very_distant_site_without_clocks_takes_no_log_from_the_nodes_while_its_relays_serve() {
+    let (mut world, _) = site_at(500, false);
+    world.hold(|from, to, it| {
+        matches!((from, to), (At::Relay(0..3), At::Cache(_))) && it.is_range()
+    });
+    world.keep_writing(ms(10), ms(10_000));
+    assert_eq!(world.held.len(), 0);
 }
 
 #[test]
