@@ -136,7 +136,9 @@ impl Ledger {
             self.name_bytes = name_bytes_after(self.name_bytes, view, &delta);
             self.case_index.follow(view, &delta);
             self.reverse.follow(&delta)?;
-            let position = self.position();
+            // The index takes one delta at each position. After a skip an entry may write several
+            // (S1), so the index then runs ahead, until the snapshot that founds the next history.
+            let position = self.position().max(self.index.writer().position().next());
             self.index.writer().apply(&delta.encode(), position)?;
             self.search_cache.follow(self.index.bare_view(), &delta);
             self.case_index.note_leavers(self.index.bare_view(), delta.edges());

@@ -2,6 +2,7 @@
 
 mod every_entry;
 mod outcomes;
+mod sweeps;
 
 use inforce_log::Skipped;
 

@@ -20,7 +20,7 @@ impl Logger {
     }
 }
 
-fn model(relations: &[&str]) -> Value {
+pub(super) fn model(relations: &[&str]) -> Value {
     let each = |it: Value| Value::from_iter(relations.iter().map(|&name| (name, it.clone())));
     let metadata = each(json!({"directly_related_user_types": [{"type": "user"}]}));
     let doc = json!({"type": "doc", "relations": each(json!({"this": {}})), "metadata": {"relations": metadata}});
@@ -33,7 +33,7 @@ fn models(node: &Leader) -> usize {
 }
 
 /// Its first entry has left a service's tuples to the sweep.
-fn offboarding() -> Logger {
+pub(super) fn offboarding() -> Logger {
     let mut leader = Leader::new();
     leader.given([json!({"op": "create_store", "name": "docs"})]);
     leader.given([model(&["reader"])]);
