@@ -43,6 +43,7 @@ impl Audit {
     /// Looks for damage, newest segment first, once the trail has `caught_up`. Damage that nobody
     /// noticed would leave a segment with fewer good copies at each later loss of a disk.
     pub(crate) async fn scrub(self: Arc<Self>, caught_up: Position) {
+        self.copy.note_read_index(caught_up);
         while let Ok(segments) = self.trail.through(caught_up).await.map(|it| it.sealed()) {
             for segment in segments.into_iter().rev() {
                 let started = Instant::now();

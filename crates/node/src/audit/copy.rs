@@ -30,6 +30,8 @@ pub(crate) struct CopyReport(Mutex<Finding>);
 struct Finding {
     copy: TrailCopy,
     snapshot: Position,
+    /// N4: a position that is no lower than any from before this start, once the node has one.
+    read_index: Option<Position>,
     /// The segments that the last attempt could not fetch, by the names of their files.
     left: BTreeSet<String>,
 }
@@ -41,7 +43,13 @@ impl CopyReport {
 
     /// A snapshot lists segments that this node never wrote, so no earlier look counts any more.
     pub(crate) fn note_snapshot(&self, snapshot: Position) {
-        *self.0.lock() = Finding { snapshot, ..Finding::default() };
+        let mut finding = self.0.lock();
+        *finding = Finding { snapshot, read_index: finding.read_index, ..Finding::default() };
+    }
+
+    /// A starting node's trail is empty or old, and so lists too few segments, until it reaches this.
+    pub(crate) fn note_read_index(&self, read_index: Position) {
+        self.0.lock().read_index = Some(read_index);
     }
 
     /// Notes that an attempt to fetch `missing` begins. One that only repeats the last changes
@@ -62,8 +70,8 @@ impl CopyReport {
     /// Notes what came of a look at the trail as of `position`, and what is `left` missing.
     pub(crate) fn note_look(&self, position: Position, copy: TrailCopy, left: BTreeSet<String>) {
         let mut finding = self.0.lock();
-        if position >= finding.snapshot {
-            *finding = Finding { copy, left, snapshot: finding.snapshot };
+        if position >= finding.snapshot && finding.read_index.is_some_and(|it| position >= it) {
+            *finding = Finding { copy, left, ..*finding };
         }
     }
 
@@ -81,9 +89,28 @@ impl CopyReport {
 mod tests {
     use super::*;
 
+    fn caught_up() -> CopyReport {
+        let report = CopyReport::default();
+        report.note_read_index(Position::ZERO);
+        report
+    }
+
+    #[test]
+    fn a_look_from_before_the_node_has_caught_up_does_not_make_the_trail_whole() {
+        let report = CopyReport::default();
+        let look = |position| {
+            report.note_look(Position(position), TrailCopy::Whole, BTreeSet::new());
+            report.get()
+        };
+        assert_eq!(look(0), TrailCopy::Fetching);
+        report.note_read_index(Position(9));
+        report.note_snapshot(Position(5));
+        assert_eq!([8, 9].map(look), [TrailCopy::Fetching, TrailCopy::Whole]);
+    }
+
     #[test]
     fn a_look_from_before_a_snapshot_does_not_make_the_trail_whole() {
-        let report = CopyReport::default();
+        let report = caught_up();
         report.note_look(Position::ZERO, TrailCopy::Whole, BTreeSet::new());
         report.note_snapshot(Position(9));
         report.note_look(Position::ZERO, TrailCopy::Whole, BTreeSet::new());
@@ -94,7 +121,7 @@ mod tests {
 
     #[test]
     fn asking_a_silent_member_again_is_not_fetching() {
-        let report = CopyReport::default();
+        let report = caught_up();
         let lost = BTreeSet::from(["lost".to_owned()]);
         report.note_look(Position(9), TrailCopy::Lacking, lost.clone());
         report.note_attempt(&lost);
@@ -110,7 +137,7 @@ mod tests {
     /// The rest is 100 times as long as the last look, which a stalled disk may have held up.
     #[tokio::test(start_paused = true)]
     async fn a_snapshot_ends_the_rest_after_a_slow_look() {
-        let report = CopyReport::default();
+        let report = caught_up();
         report.note_look(Position::ZERO, TrailCopy::Whole, BTreeSet::new());
         let began = Instant::now();
         let snapshot = async {
