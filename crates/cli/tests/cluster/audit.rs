@@ -46,6 +46,22 @@ impl Cluster {
         }
     }
 
+    /// Another node can then get the first segment neither from those two, nor from the log.
+    async fn hang_the_segments_of_two_nodes(&self) {
+        for (index, node) in self.nodes()[..2].iter().enumerate() {
+            eventually("a segment is sealed", async || !files(node, "volume").is_empty()).await;
+            let start = "/v1/log?after=1&unix_ms=0&after_gap=false";
+            eventually("the new node cannot make it from the log", async || {
+                self.http(index, Method::GET, start).send().await.unwrap().status() == 410
+            })
+            .await;
+            // Opening a pipe that has no writer hangs, like a disk.
+            let pipe = node.data.with_extension("pipe");
+            mkfifoat(CWD, &pipe, Mode::RUSR).unwrap();
+            fs::rename(pipe, &files(node, "volume")[0]).unwrap();
+        }
+    }
+
     /// A node's whole trail, newest first, once it says when the last entry was in force.
     async fn last_stamped(&self, node: usize) -> Vec<AuditEntry> {
         let client = self.client.only(node);
@@ -227,18 +243,7 @@ async fn a_node_is_not_replaced_by_one_that_still_lacks_a_segment() {
     .await;
     cluster.seal_a_segment().await;
     let [old, _, new] = cluster.nodes() else { unreachable!() };
-    for (index, node) in cluster.nodes()[..2].iter().enumerate() {
-        eventually("a segment is sealed", async || !files(node, "volume").is_empty()).await;
-        let start = "/v1/log?after=1&unix_ms=0&after_gap=false";
-        eventually("the new node cannot make it from the log", async || {
-            cluster.http(index, Method::GET, start).send().await.unwrap().status() == 410
-        })
-        .await;
-        // Opening a pipe that has no writer hangs, like a disk.
-        let pipe = node.data.with_extension("pipe");
-        mkfifoat(CWD, &pipe, Mode::RUSR).unwrap();
-        fs::rename(pipe, &files(node, "volume")[0]).unwrap();
-    }
+    cluster.hang_the_segments_of_two_nodes().await;
 
     new.start().unwrap();
     let replace = format!("roster replace {} {} --wait-up-to 1s", old.name, new.address);
@@ -248,6 +253,25 @@ async fn a_node_is_not_replaced_by_one_that_still_lacks_a_segment() {
         ["to fetch the audit trail", "to get audit segments"]
             .iter()
             .any(|it| ran.stderr.contains(it))
+    })
+    .await;
+}
+
+/// Exit code 1 would tell an auditor that the trail has been tampered with.
+#[tokio::test]
+async fn verify_says_to_try_again_while_a_node_that_was_away_fetches_its_segments() {
+    let cluster = Cluster::compacting().await;
+    let away = &cluster.nodes()[2];
+    away.kill();
+    cluster.seal_a_segment().await;
+    cluster.hang_the_segments_of_two_nodes().await;
+    away.start().unwrap();
+    cluster.wait_for_node(2).await.unwrap();
+    let verify = format!("audit verify --timeout 1s --url {}", away.url);
+    eventually("it gives the reason", async || {
+        let ran = cluster.inforce(&verify).run().await;
+        assert_eq!(ran.code, Some(75), "{}", ran.stderr);
+        ran.stderr.contains("still fetching")
     })
     .await;
 }

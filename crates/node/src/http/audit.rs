@@ -23,6 +23,7 @@ use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::questions::{answer, under_model};
 use super::{Api, Shared};
+use crate::audit::TrailCopy;
 
 /// How often a wait for the trail looks at the disk. A watcher's heartbeat must take longer.
 const STALL_POLL: Duration = Duration::from_millis(250);
@@ -118,6 +119,11 @@ pub(super) async fn verify(
     let position = api.read(&caller).await?.position();
     let after = after.unwrap_or_default();
     let through = through.unwrap_or(position);
+    let lacks_any = |trail: &Reader| Ok(trail.missing().is_ok_and(|it| !it.is_empty()));
+    // A snapshot lists segments that only the peers have written, which is no fault of the trail.
+    if api.node.audit.copy.get() == TrailCopy::Fetching && api.consult(position, lacks_any).await? {
+        return Err(unavailable("this node is still fetching audit segments from its peers"));
+    }
     api.consult(position, move |trail| trail.verify(after, through)).await.map(Json)
 }
 
