@@ -50,6 +50,11 @@ pub struct SegmentMeta {
 }
 
 impl SegmentMeta {
+    /// The position of the segment's last record.
+    pub fn last_position(&self) -> Position {
+        self.last.position
+    }
+
     /// The opaque string that the HTTP API calls a `spine`.
     pub fn encode(&self) -> String {
         BASE64_STANDARD.encode(postcard::to_stdvec(self).expect("metadata holds only numbers"))

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use inforce_api::client::Client;
 use inforce_audit::{SegmentMeta, SegmentStore};
 use inforce_log::Backup;
+use inforce_protocol::Position;
 use serde_json::json;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -104,9 +105,7 @@ async fn save_segments(
 ) -> Result<Saved> {
     let later = client.audit_segments().await?.spines;
     let kept: HashSet<&String> = later.iter().collect();
-    let metas = Vec::from_iter(earlier.iter().filter(|it| !kept.contains(it)).chain(&later));
-    let metas: Option<Vec<_>> = metas.iter().map(|text| SegmentMeta::decode(text)).collect();
-    let metas = metas.context("the list of segments is in another release's format")?;
+    let metas = decode(earlier.iter().filter(|it| !kept.contains(it)).chain(&later))?;
     let listed = metas.len();
     let scanned = dir.clone();
     // Another backup could quarantine, or delete, what this one counts as saved.
@@ -115,6 +114,26 @@ async fn save_segments(
     let missing = fetch_all(client, dir, &scan.wanted).await?;
     dir.close(&scan)?;
     Ok(Saved { listed, scan, missing })
+}
+
+/// Saves the segments that a backup in `dir`, which is as of `position`, was stopped before saving.
+/// Returns how many no node has. It only adds files, so it takes no lock, which could fail a backup.
+pub(super) async fn complete(client: &Client, dir: &Path, position: Position) -> Result<usize> {
+    let dir: SavedSegments = SavedSegments(dir.join(SEGMENTS_DIR));
+    let mut metas: Vec<SegmentMeta> = decode(client.audit_segments().await?.spines.iter())?;
+    metas.retain(|it| it.last_position() <= position);
+    if metas.is_empty() {
+        return Ok(0);
+    }
+    inforce_files::create_dir(&dir.0)?;
+    let store: SegmentStore = SegmentStore::at(&dir.0);
+    let absent: Vec<SegmentMeta> = spawn_blocking(move || store.missing(&metas)).await??;
+    Ok(fetch_all(client, &dir, &absent).await?.len())
+}
+
+fn decode<'a>(list: impl Iterator<Item = &'a String>) -> Result<Vec<SegmentMeta>> {
+    let metas: Option<Vec<SegmentMeta>> = list.map(|text| SegmentMeta::decode(text)).collect();
+    metas.context("the list of segments is in another release's format")
 }
 
 impl Saved {

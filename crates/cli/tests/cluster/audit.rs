@@ -507,3 +507,22 @@ async fn verify_fails_if_the_trail_of_any_node_starts_late_and_no_trim_accounts_
     verify([&whole, &cut]).await.ended(1, "no trim accounts for that");
     verify([&cut, &cut]).await.ended(1, "no trim accounts for that");
 }
+
+#[tokio::test]
+async fn the_archiver_saves_the_audit_segments_that_a_stopped_backup_has_left_out() {
+    let cluster = Cluster::start(0).await;
+    let archiver = cluster.archiver().await;
+    crate::backups::seal_a_segment(&cluster).await;
+    cluster.wait_for_archive().await;
+    archiver.stop().await;
+    cluster.inforce("backup monday.backup").run().await.ended(0, "1 audit segment");
+    // Just this is left of a backup that is stopped once its file has appeared.
+    let dir = cluster.dir().join("audit-volumes");
+    let mut files = fs::read_dir(&dir).unwrap().map(|it| it.unwrap().path());
+    let segment = files.find(|it| it.extension().is_some_and(|it| it == "volume")).unwrap();
+    let whole = fs::read(&segment).unwrap();
+    fs::remove_dir_all(&dir).unwrap();
+
+    archiver.start().unwrap();
+    eventually("it is saved", async || fs::read(&segment).is_ok_and(|it| it == whole)).await;
+}

@@ -36,6 +36,7 @@ impl Scrubber<'_> {
     pub(super) async fn run(mut self) -> Result<Infallible> {
         let mut newest: Option<PathBuf> = None;
         let mut needed: Option<Position> = None;
+        let mut completed: Option<Position> = None;
         loop {
             self.end.changed().await?;
             let Some(end) = *self.end.borrow() else { continue };
@@ -60,8 +61,25 @@ impl Scrubber<'_> {
                     Err(error) => tracing::error!("no backup bridges the damage yet: {error:#}"),
                 }
             }
+            if completed != Some(from) && self.complete_backup(from).await {
+                completed = Some(from);
+            }
             sleep(rest).await;
             self.end.mark_unchanged();
         }
+    }
+
+    /// A backup has its name before its audit segments are saved, and may have been stopped in between.
+    /// Returns whether all that the nodes have is saved now.
+    async fn complete_backup(&self, position: Position) -> bool {
+        let lost: Result<usize> = backup::complete(self.client, self.dir, position).await;
+        match &lost {
+            Ok(0) => {}
+            Ok(lost) => {
+                tracing::error!(lost, "the last backup lacks audit segments that no node gave")
+            }
+            Err(error) => tracing::warn!("the last backup may lack audit segments: {error:#}"),
+        }
+        lost.is_ok()
     }
 }
