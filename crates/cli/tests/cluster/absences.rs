@@ -156,3 +156,33 @@ async fn a_server_whose_enrolment_the_restore_has_lost_hears_of_it_all_the_same(
         _ = reports(&cluster, 0, "has retired") => {}
     }
 }
+
+/// Only the emptied node is left to know of the restore, and it has no history of its own.
+#[tokio::test]
+async fn an_emptied_old_node_that_has_heard_of_a_restore_retires_the_others() {
+    let cluster = Cluster::start_with(|config| {
+        config.spare_nodes = 1;
+        config.servers = 1;
+    })
+    .await;
+    let [old @ .., emptied, new] = cluster.nodes() else { unreachable!() };
+    let server = cluster.server(0);
+    cluster.write([reader("ana").grant()]).await;
+    cluster.inforce("backup monday").run().await.succeeded();
+    server.kill();
+    old.iter().chain([emptied]).for_each(|node| node.kill());
+    new.start().unwrap();
+    restore(&cluster, 3..4, &format!("monday {CONFIRMED}")).run().await.succeeded();
+    let revocation = WriteRequest::new(vec![reader("ana").revoke()]);
+    cluster.client.only(3).write(&revocation).await.unwrap();
+    emptied.wipe().and_then(|()| emptied.start()).unwrap();
+    eventually("it has stored the record", async || emptied.data.join("foundings").exists()).await;
+    new.kill();
+
+    old.iter().for_each(|node| node.start().unwrap());
+    for node in 0..old.len() {
+        reports(&cluster, node, "has retired").await;
+    }
+    server.start().unwrap();
+    assert_eq!(cluster.worker(0).check(&reader("ana")).await, Refused);
+}
