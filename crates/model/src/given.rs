@@ -5,6 +5,7 @@ mod json;
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
+use std::sync::Arc;
 
 #[cfg(feature = "json")]
 use serde::{Deserialize, Serialize};
@@ -20,10 +21,11 @@ pub const MAX_CONTEXTUAL_TUPLES: usize = 100;
 pub const MAX_LINKS: usize = 1_000;
 
 /// Values for the parameters of conditions: a JSON object, on one line and with its keys in order.
+// Clones share it, since each item of a batch may have the same.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[cfg_attr(feature = "schema", derive(utoipa::ToSchema))]
 #[cfg_attr(feature = "schema", schema(value_type = Object, as = ConditionContext))]
-pub struct Context(Option<Box<str>>);
+pub struct Context(Option<Arc<str>>);
 
 impl Context {
     /// The JSON of a context that has no values.

@@ -1,17 +1,24 @@
 //! The decision point that a request is addressed to: the grants, or one store.
 
+use std::collections::BTreeSet;
+
 use axum::extract::rejection::PathRejection;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
 use inforce_api::authzen::{Context, Decision, Evaluation, Semantic};
 use inforce_api::{Check, Name, Problem, ProblemKind, StoreName, Verdict};
+use inforce_http::Charge;
 use inforce_http::authzen::expect_json;
+use tokio::task::yield_now;
 
 use crate::api::Api;
 use crate::checks::{problem, question};
 
 /// Pins a request to one of the store's models.
 const MODEL_HEADER: &str = "openfga-authorization-model-id";
+
+/// An item takes about this much anyway.
+const SMALL_CONTEXT_BYTES: usize = 256;
 
 pub(super) enum DecisionPoint {
     Grants,
@@ -50,7 +57,24 @@ impl DecisionPoint {
         defaults: &Evaluation,
         semantic: Semantic,
     ) -> Result<Vec<Decision>, Problem> {
-        let checks = Vec::from_iter(items.map(|it| self.check(&it?, defaults)));
+        let mut checks = Vec::new();
+        let mut contexts = BTreeSet::<inforce_api::Context>::new();
+        for item in items {
+            let mut check = item.and_then(|it| self.check(&it, defaults));
+            // Each item inherits the request's context, so the body's size does not bound theirs.
+            if let Ok(Check { context, .. }) = &mut check
+                && context.len() > SMALL_CONTEXT_BYTES
+            {
+                if let Some(same) = contexts.get(context) {
+                    context.clone_from(same);
+                } else {
+                    Charge::hold(context.len())?;
+                    contexts.insert(context.clone());
+                }
+                yield_now().await;
+            }
+            checks.push(check);
+        }
         let mut decisions = match self {
             Self::Grants => of_grants(api, checks).await?,
             Self::Store { .. } => of_store(api, checks).await?,

@@ -16,6 +16,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, eventually, http, reply};
+use crate::openfga::Store;
 
 const MIB: usize = 1 << 20;
 
@@ -216,6 +217,24 @@ fn status_bytes(process: &Process, field: &str) -> usize {
     let status = status.unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
     line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+}
+
+#[tokio::test]
+async fn the_items_of_an_authzen_batch_share_its_context() {
+    let cluster = Cluster::start(1).await;
+    let store = Store::create(&cluster.nodes()[0].url, cluster.token()).await;
+    let store = store.at(cluster.server(0).url.as_ref().unwrap());
+    let items = (0..1_000).map(|id| json!({"resource": {"type": "chart", "id": id.to_string()}}));
+    let mut batch = json!({"subject": {"type": "user", "id": "ana"}, "action": {"name": "reader"}});
+    batch["evaluations"] = Value::from_iter(items);
+    let mut peaks = Vec::new();
+    for bytes in [1, 32_000] {
+        batch["context"] = json!({"claims": "x".repeat(bytes)});
+        let is_answered = async || store.post("access/v1/evaluations", &batch).await.0 == 200;
+        eventually("the batch is answered", is_answered).await;
+        peaks.push(peak_bytes(&cluster.server(0)));
+    }
+    assert!(peaks[1] < peaks[0] + 40 * MIB, "{peaks:?}");
 }
 
 fn bulky(row: usize) -> Change {
