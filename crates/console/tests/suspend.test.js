@@ -244,3 +244,18 @@ test("a suspension that is not verified is not shown in green", async ({ page, c
   await expect(page.getByText("The suspension of doubtful is not verified")).toBeVisible();
   await expect(page.locator("main .good")).toHaveCount(0);
 });
+
+test("a provider's users can be suspended, although no fact has their names", async ({
+  page,
+  cluster,
+}) => {
+  for (const userName of ["Yara@h", "zeno"]) await cluster.api("../scim/v2/Users", { userName });
+  await cluster.write([grant("yara@h", "read", "lab")]);
+  await visit(page, "suspend");
+  const list = { name: "leavers.txt", mimeType: "text/plain", buffer: Buffer.from("Yara@h\nzeno") };
+  await page.locator("input[type=file]").setInputFiles(list);
+  await enter(page, { Reason: "Leavers" });
+  await press(page, "Suspend 2 people");
+  await expect(headline(page)).toContainText(DONE);
+  expect(cluster.answers("yara@h", "read", "lab")).not.toContain("allow");
+});

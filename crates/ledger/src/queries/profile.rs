@@ -8,10 +8,11 @@ use inforce_api::{
 use inforce_index::Relation::{
     Actions, Children, Grants, Groups, Holders, Members, Objects, Shares, Users, Usersets,
 };
+use inforce_index::people::fold_subject;
 use inforce_index::{Edge, Id, Relation, Space};
 
 use super::upward;
-use crate::case::people::others_of;
+use crate::case::people::{is_person, others_called, others_of};
 use crate::reads::held_grant;
 use crate::suspensions::{covered, is_suspended};
 use crate::{Pin, Store};
@@ -78,13 +79,25 @@ impl Pin {
             Vec::from_iter(covered(name).filter_map(|it| self.view().id(Space::Subject, &it)))
         };
         let locked_out = self.closure(Members, subjects.iter().flat_map(ids).collect());
+        // A provider's user whom no fact mentions may have access in another case, or by a wildcard.
+        let unmentioned = subjects.iter().filter(|name| ids(name).is_empty());
+        let (mut users, unknown): (Vec<_>, Vec<_>) =
+            unmentioned.partition(|name| is_person(self.view(), name));
+        let spellings = Vec::from_iter(users.iter().flat_map(|it| others_called(self.view(), it)));
+        let counted = HashSet::from_iter(locked_out.iter().filter(|_| !spellings.is_empty()));
+        let mut seen = HashSet::default();
+        users.retain(|name| {
+            seen.insert(fold_subject(name).into_owned())
+                && !others_called(self.view(), name).iter().any(|it| counted.contains(it))
+        });
         let teams: HashSet<Id> =
             locked_out.iter().copied().filter(|&id| self.is_team(id)).collect();
         let is_group = |id: &Id| teams.contains(id) || self.edges(Members, *id).next().is_some();
         let (groups, people): (Vec<_>, Vec<_>) = locked_out.iter().copied().partition(is_group);
 
         let others = people.iter().flat_map(|&id| others_of(self.view(), id));
-        let holders = self.closure(Groups, locked_out.into_iter().chain(others).collect());
+        let holders =
+            self.closure(Groups, locked_out.into_iter().chain(others).chain(spellings).collect());
         let suspended = holders.iter().copied().filter(|&id| is_suspended(self.view(), id));
         let already_out = HashSet::from_iter(self.closure(Members, suspended.collect()));
         let is_already_out = |id: &&Id| {
@@ -95,17 +108,23 @@ impl Pin {
         let resources: HashSet<Id> = grants().map(|grant| grant.to).collect();
         let tuples = || holders.iter().flat_map(|&id| self.live_tuples(id, [Objects, Shares]));
         let objects: HashSet<Id> = tuples().map(|(_, tuple)| tuple.action).collect();
+        let already_suspended = people.iter().filter(is_already_out).count();
+        let mut people = self.sample_names(Space::Subject, people);
+        people.total += users.len();
+        people.some.extend(users.into_iter().cloned());
+        people.some.sort_unstable();
+        people.some.truncate(SAMPLE_SIZE);
         Impact {
             position: self.position,
-            already_suspended: people.iter().filter(is_already_out).count(),
-            people: self.sample_names(Space::Subject, people),
+            already_suspended,
+            people,
             groups: self.sample_names(Space::Subject, groups),
             grants: grants().count(),
             resources: self.sample_names(Space::Resource, Vec::from_iter(resources)),
             tuples: tuples().count(),
             objects: self.sample_names(Space::Subject, Vec::from_iter(objects)),
             teams: self.sample_names(Space::Subject, Vec::from_iter(teams)),
-            unknown: sample(subjects.iter().filter(|name| ids(name).is_empty()), Name::clone),
+            unknown: sample(unknown.into_iter(), Name::clone),
         }
     }
 
