@@ -60,3 +60,25 @@ test("the trail shows an amendment of the histories", async ({ page, cluster }) 
   await expect(page.getByText("Replace the histories 00c0ffee")).toBeVisible();
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
+
+test("the CSV names each tuple's store, and counts the effects left out", async ({
+  page,
+  cluster,
+}) => {
+  await cluster.write([grant("abel", "read", "crib/8")]);
+  // Real effects are left out only beyond 128 MiB.
+  await page.route("**/v1/audit?*", async (route) => {
+    const response = await route.fetch();
+    const names = ["abel", "01J0:patient#treats@user", "patient/1"];
+    const done = { effects: [{ added: false, fact: "tuple", names }], effects_omitted: 7 };
+    const json = await response.json();
+    const entries = [{ ...json.entries[0], ...done }];
+    await route.fulfill({ response, json: { ...json, entries, next: undefined } });
+  });
+  await visit(page, "audit");
+  const [download] = await Promise.all([page.waitForEvent("download"), press(page, "Export CSV")]);
+  const saved = readFileSync(await download.path(), "utf8");
+  expect(saved).toContain('Removed tuple: ""user:abel"" ""treats"" ""patient:1"" in ""01J0""');
+  expect(saved).toContain("And 7 more effects");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});

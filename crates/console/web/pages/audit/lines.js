@@ -2,6 +2,7 @@
 // turns into links for the page, or quoted text for a file.
 
 import { joined } from "../../ui/dom.js";
+import { count } from "../../ui/format.js";
 import { objectOf } from "../../ui/tuple.js";
 
 /** What the administrator asked for. */
@@ -19,7 +20,9 @@ export function effects(entry, style) {
     const shown = names.map((name, index) => style[NAMES_OF[fact]?.[index] ?? "text"](name));
     return [verb, joined(shown, " ")];
   };
-  return (entry.effects ?? []).map(line);
+  const omitted = entry.effects_omitted;
+  const rest = omitted ? [[`And ${count(omitted, "more effect")}`]] : [];
+  return [...(entry.effects ?? []).map(line), ...rest];
 }
 
 /** An effect names a tuple's ends as subjects, and the rest as `STORE:patient#treats@group#member`. */
@@ -27,7 +30,9 @@ function stored([user, label, object], style) {
   const [, store, type, relation, userType, userset = ""] = label.match(LABEL);
   const ends = { user: objectOf(userType, user) + userset, object: objectOf(type, object) };
   // The tuples that bound stores share are in no store of their own.
-  return spelled({ store: store !== "directory" && store, relation, ...ends }, style);
+  const own = store !== "directory" && store;
+  const where = own ? style.store(own) : "every bound store";
+  return [spelled({ store: own, relation, ...ends }, style), " in ", where];
 }
 
 const LABEL = /^(.*?):(.*?)#(.*?)@([^#:]*)(?::\*)?(#.*)?$/;
