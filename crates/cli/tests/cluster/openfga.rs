@@ -441,6 +441,27 @@ async fn a_token_for_changes_from_before_a_restore_is_refused_however_far_the_lo
 }
 
 #[tokio::test]
+async fn a_token_for_changes_from_before_an_unbinding_is_refused() {
+    let cluster = Cluster::start(0).await;
+    let store = Store::on(&cluster).await;
+    let model = serde_json::from_str(&hospital().to_string().replace("team", "group")).unwrap();
+    assert_eq!(store.post("authorization-models", &model).await.0, 201);
+    let bind = |relation: Option<&str>| {
+        let change = json!({"op": "bind_groups", "store": store.id, "relation": relation});
+        cluster.write([serde_json::from_str::<Change>(&change.to_string()).unwrap()])
+    };
+    bind(Some("member")).await;
+    cluster.inforce("join ana group/staff").run().await.succeeded();
+    let mut token = String::new();
+    assert_eq!(store.changes("", &mut token).await, ["+user:ana member group:staff"]);
+
+    bind(None).await;
+    let (status, reply) = store.get(&format!("changes?continuation_token={token}")).await;
+    assert_eq!((status, &reply["code"]), (400, &json!("invalid_continuation_token")), "{reply}");
+    assert!(store.changes("", &mut String::new()).await.is_empty());
+}
+
+#[tokio::test]
 async fn batches_and_lists_see_blocks_suspensions_and_conditions() {
     let cluster = Cluster::start(1).await;
     let store = Store::on(&cluster).await;

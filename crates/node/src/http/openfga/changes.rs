@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use inforce_api::{
-    AuditEntry, AuditQuery, Change, Effect, FactKind, PageSize, Problem, StoreInfo, Timestamp,
-    TupleEffects,
+    AuditEntry, AuditQuery, BoundGroups, Change, Effect, FactKind, PageSize, Problem, StoreInfo,
+    Timestamp, TupleEffects,
 };
 use inforce_audit::{ReadError, Reader};
 use inforce_model::{DIRECTORY, Tuple};
@@ -92,7 +92,13 @@ impl Search<'_> {
     fn page(&self) -> Result<Changes, Failure> {
         let began = Instant::now();
         // Another history has other entries at the same positions, and another filter other counts.
-        let scope = format!("{}-{}", self.origin, self.query.kind.as_deref().unwrap_or_default());
+        let mut scope =
+            format!("{}-{}", self.origin, self.query.kind.as_deref().unwrap_or_default());
+        // No entry lists the shared tuples that a store gains or loses with its binding.
+        if let Some(BoundGroups { relation, prefix: Some(prefix), .. }) = &self.store.groups {
+            let binding = blake3::hash(format!("{relation} {prefix}").as_bytes()).to_hex();
+            scope = format!("{}-{scope}", &binding[..8]);
+        }
         let start = self.start(&scope)?;
         let mut cursor = start;
         let mut changes = Vec::new();
@@ -175,7 +181,8 @@ impl Search<'_> {
 
     fn start(&self, scope: &str) -> Result<Cursor, Failure> {
         let Some(token) = &self.query.continuation_token else { return Ok(Cursor::default()) };
-        let advice = "pass the last token, with its `type`, or start again after a restore";
+        let advice = "pass the last token, with its `type`, or start again after a restore or a \
+                      change of binding";
         let bad = || Code::InvalidContinuationToken.because(advice);
         let cursor =
             Cursor::parse(token, scope).filter(|it| it.position <= self.through).ok_or_else(bad)?;
