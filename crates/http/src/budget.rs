@@ -7,6 +7,7 @@
 mod charge;
 mod memory;
 mod places;
+mod tenure;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -22,6 +23,7 @@ pub use self::charge::Charge;
 pub(crate) use self::charge::WeakCharge;
 use self::memory::Memory;
 use self::places::Places;
+pub use self::tenure::Tenure;
 use crate::Peer;
 
 /// The time that a new connection has to finish its handshake and its first request's headers.

@@ -22,7 +22,7 @@ mod tls;
 
 pub use base_url::BaseUrl;
 pub use body::Bodies;
-pub use budget::{Budget, Charge, ConnectionId, Payer};
+pub use budget::{Budget, Charge, ConnectionId, Payer, Tenure};
 pub use drain::Drain;
 pub use fair_queue::{FairQueue, Quotas};
 pub use keeper::give_up_kept_socket;

@@ -45,6 +45,10 @@ impl Charge {
         self.0.debt.lock().payer.clone()
     }
 
+    pub(super) fn connection(&self) -> Arc<Connection> {
+        Arc::clone(&self.0.connection)
+    }
+
     /// Has `payer` pay from now on.
     pub fn transfer(&self, payer: Payer) -> Result<(), Problem> {
         let Shared { connection, debt } = &*self.0;

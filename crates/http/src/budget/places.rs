@@ -21,6 +21,8 @@ pub(super) struct Places {
     last_id: ConnectionId,
     open: HashMap<ConnectionId, Place>,
     by_owner: HashMap<Payer, BTreeSet<ConnectionId>>,
+    /// How many [tenures](super::Tenure) each has, if it has any.
+    kept: HashMap<ConnectionId, usize>,
 }
 
 struct Place {
@@ -33,7 +35,13 @@ struct Place {
 
 impl Places {
     pub(super) fn new(max: usize) -> Self {
-        Self { max, last_id: ConnectionId(0), open: HashMap::new(), by_owner: HashMap::new() }
+        Self {
+            max,
+            last_id: ConnectionId(0),
+            open: HashMap::new(),
+            by_owner: HashMap::new(),
+            kept: HashMap::new(),
+        }
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -57,6 +65,20 @@ impl Places {
         {
             self.insert(id, Place { owner: owner.clone(), ..place });
         }
+    }
+
+    /// Spares a connection until it is let go. A quarter of the places is left for all the others.
+    pub(super) fn keep(&mut self, id: ConnectionId) -> bool {
+        let has_room = self.kept.contains_key(&id) || self.kept.len() < self.max / 4 * 3;
+        if has_room {
+            *self.kept.entry(id).or_default() += 1;
+        }
+        has_room
+    }
+
+    pub(super) fn let_go(&mut self, id: ConnectionId) {
+        let left = self.kept.remove(&id).filter(|&tenures| tenures > 1);
+        self.kept.extend(left.map(|tenures| (id, tenures - 1)));
     }
 
     /// Notes that the connection is in use, and has this many more `requests` being handled.
@@ -83,6 +105,7 @@ impl Places {
             let most = self.by_owner.values().map(BTreeSet::len).max()?;
             let theirs = self.by_owner.values().filter(|ids| ids.len() == most).flatten();
             let need = |place: &Place| (place.requests > 0, place.last_use.unwrap_or(now));
+            let theirs = theirs.filter(|id| !self.kept.contains_key(id));
             theirs.copied().filter(has_had_grace).min_by_key(|id| need(&self.open[id]))
         }
     }
@@ -132,8 +155,7 @@ mod tests {
 
     /// At an agent's port each connection pays for itself, and a stream of holds is a request.
     #[test]
-    #[should_panic(expected = "a live stream makes way")]
-    fn known_issue_one_applications_streams_evict_anothers() {
+    fn one_applications_streams_are_refused_before_they_evict_anothers() {
         let now = Instant::now();
         let mut places = Places::new(8);
         let [bystander, ..] = [(); 8].map(|()| {
@@ -145,7 +167,11 @@ mod tests {
             let is_first = ConnectionId(id) == bystander;
             places.note_use(ConnectionId(id), 1, if is_first { now } else { now + GRACE });
         }
-        assert_ne!(places.victim(now + GRACE), Some(bystander), "a live stream makes way");
+        let streams = (1..=8).filter(|&id| places.keep(ConnectionId(id)));
+        assert_eq!(streams.count(), 6);
+        assert_eq!(places.victim(now + GRACE).map(|it| it.0 > 6), Some(true));
+        places.let_go(bystander);
+        assert_eq!(places.victim(now + GRACE), Some(bystander));
     }
 
     /// Waiting for it would let its owner hold up every connection that is yet to be accepted.
