@@ -2,7 +2,7 @@
 
 **Decision.** A cache counts the holds that each entry takes away, and sends that tally ahead of its report. Tallies travel under their cache's name, and no report or vouch waits for a hold.
 
-**Status: stands.** [The rules](../docs/rules.md) L1 to L6 state it, and promise 20 of [the guarantees](../docs/guarantees.md) follows from them.
+**Status: stands.** [The rules](../docs/rules.md) L1 to L7 state it, and promise 20 of [the guarantees](../docs/guarantees.md) follows from them.
 
 ## What was chosen, and what was not
 
@@ -16,6 +16,21 @@
 | Permission in the server's certificate | a setting in the log | A relay can decide from the link alone. |
 
 A node stops waiting for a closing hold after 1.25 s. Without that, a server that died in mid-close made every retry wait.
+
+## Sessions that are left over
+
+A receipt could be `verified` beside an open session in two ways. An unheard server did not count towards the verdict, and a hold counted only against the one entry that took it away. L7 closes both.
+
+| option | verdict |
+| --- | --- |
+| Keep a fallen hold on the watchlist, and count it against each delta that touches it. | Offboarding somebody whose last grant has expired has no delta. |
+| Count every stuck session against every removal. | One stuck application would spoil each receipt in the hospital. |
+| Have the later write wait for the session. | Promise 20 says that no other write waits. |
+| **Send a hash of each such session's subject, and let the node compare it with the request.** | Chosen. Only a request that names nothing but other people is cleared. |
+
+Nodes forget a leftover 10 s after they last heard of it, so a server that dies spoils no receipt for long. An expiry's delta can look like a revocation's, which the first version overlooked: a hold now counts as expired if it rested on an edge whose time had come.
+
+An unheard server had been left out of the verdict since some server is always silent. But only those with holds count, and only for 2 s. The lasting cost falls on a server so distant that no write waits for it.
 
 ## Nodes that disagree
 

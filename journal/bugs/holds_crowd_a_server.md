@@ -1,6 +1,6 @@
-# One application's holds can cost the others on its server
+# One application's holds could cost the others on its server
 
-State: open.
+State: mended.
 
 **How it showed.** An independent tester of the core found two cases at `aab1c9f3`. An application that opened many streams of holds ended another application's sessions.
 And beside 30,000 unrelated holds, 2 of 8 offboardings of 20,000 people returned while a leaver's session was open. Their receipts counted that healthy server as unheard.
@@ -16,7 +16,7 @@ The cache's `only_a_write_that_touches_many_holds_is_told_to_wait_for_their_chec
 
 **Cost.** One process's requests at that socket share one budget of memory. A write that touches many holds waits for their checks, within L6's limit, even if it takes none away. A tally has one more number.
 
-**What remains.**
+**Two later fixes.**
 
-- At the agent's HTTP port, or from another namespace of processes, the kernel names no process. The crate `http` has `known_issue_one_applications_streams_evict_anothers`.
-- Until those checks are done the server is behind. Its checks wait or are refused, and later writes count it as unheard.
+- At the agent's HTTP port, or from another namespace of processes, the kernel names no process. There a stream of holds never makes way, and a new one is refused once streams have three quarters of the places. The crate `http` tests that in `one_applications_streams_are_refused_before_they_evict_anothers`.
+- While a server checks very many holds it is behind, and later writes count it as unheard. Such a removal was `verified`, and now is not (L7). The cluster's `a_server_that_is_cut_off_is_counted_as_unheard_and_ends_its_holds` demands that.

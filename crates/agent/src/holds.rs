@@ -64,7 +64,7 @@ pub(crate) async fn take(State(api): Shared, _: Caller, body: Body) -> Result<Re
     let check = Check::from(request);
     let given = check.given()?;
     let held = Box::new(HeldCheck(check, given));
-    let own = stream.is_none().then(|| Stream::open(&api));
+    let own = stream.is_none().then(|| Stream::open(&api)).transpose()?;
     let (stream, events) = api.streams.find(stream.or(own.as_ref().map(Stream::id)))?;
 
     let wait = wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
@@ -76,7 +76,8 @@ pub(crate) async fn take(State(api): Shared, _: Caller, body: Body) -> Result<Re
     }
 
     let close_within = Duration::from_millis(close_within_ms.into());
-    let terms = HoldTerms { stream, events: Some(events), tag, close_within };
+    let terms =
+        HoldTerms { stream, is_shared: own.is_none(), events: Some(events), tag, close_within };
     let patience = wait.unwrap_or_default().max(COVER_TIMEOUT);
     let taken = timeout(patience, api.holds.take(held, terms)).await;
     let Taken { hold, position } = taken.unwrap_or(Err(HoldError::NotCurrent)).map_err(problem)?;
@@ -100,7 +101,7 @@ pub(crate) async fn take(State(api): Shared, _: Caller, body: Body) -> Result<Re
 )]
 pub(crate) async fn open(State(api): Shared, _: Caller) -> Result<Response, Problem> {
     api.permit_holds()?;
-    Ok(Stream::open(&api).shared())
+    Ok(Stream::open(&api)?.shared())
 }
 
 /// Say that a hold's session has ended

@@ -234,6 +234,9 @@ pub struct HoldsReceipt {
     pub closed: u32,
     /// Those whose applications were told, and have not confirmed in time.
     pub unconfirmed: u32,
+    /// So many of the unconfirmed had been revoked before this write, as by an expiry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revoked_earlier: Option<u32>,
     /// The servers with holds that have not said whether the write took any of theirs.
     pub servers_unheard: u32,
     /// If there are some: this long after the reply, any such hold has been revoked there too.

@@ -64,11 +64,12 @@ impl ChangesReply {
         }
     }
 
-    /// The same with `holds`. A session that may still be open spoils the verdict. A server that was not
-    /// heard does not, since some server always is silent.
+    /// The same with `holds`. A session that may still be open spoils the verdict. So does a server that
+    /// was not heard, if the request is of a kind that `may_end_sessions`.
     #[must_use]
-    pub fn with_holds(self, holds: HoldsReceipt) -> Self {
-        let judged = if holds.unconfirmed > 0 { self.with_unknown_holds() } else { self };
+    pub fn with_holds(self, holds: HoldsReceipt, may_end_sessions: bool) -> Self {
+        let is_in_doubt = holds.unconfirmed > 0 || (may_end_sessions && holds.servers_unheard > 0);
+        let judged = if is_in_doubt { self.with_unknown_holds() } else { self };
         Self { holds: Some(holds), ..judged }
     }
 
@@ -211,7 +212,7 @@ pub enum WriteVerdict {
     /// One of them left access that it was meant to take: see `still_allowed`.
     AccessRemains,
     /// A change missed, may have let somebody in, or was not followed to its end: see `unverified`.
-    /// Or a hold is unconfirmed, or there is no receipt.
+    /// Or a held session may still be open, or there is no receipt.
     Unverified,
 }
 

@@ -7,21 +7,23 @@
 //! the session.
 
 mod desk;
+mod leftovers;
 mod sift;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 pub use inforce_index::Asks;
+use inforce_index::people::fold_subject;
 use inforce_index::relate::Stop;
 use inforce_index::{Watchlist, WriteError, Writer, boottime};
 use inforce_protocol::cache::{Closing, Replica};
-use inforce_protocol::{Blame, GRACE_PERIOD, HOLDS_CURRENT_FOR, Moment, Position};
+use inforce_protocol::{Blame, GRACE_PERIOD, HOLDS_CURRENT_FOR, Moment, Position, SubjectHash};
 
 pub use self::desk::{Desk, HoldError, HoldTerms, Revocation, RevokeReason, Taken};
 use self::desk::{Request, Taking};
-use self::sift::Loan;
 pub(crate) use self::sift::Sifting;
+use self::sift::{Fallen, Loan};
 use crate::inbox::Door;
 
 /// The most holds on one server, and the most that their answers may rest on, at about 100 bytes each.
@@ -44,12 +46,20 @@ const EXPIRIES_EVERY: Duration = Duration::from_millis(100);
 
 struct Hold {
     terms: HoldTerms,
+    subject: SubjectHash,
     /// When its next step is due, once it has been revoked or abandoned.
     due: Option<Moment>,
     blame: Option<Blame>,
     is_overdue: bool,
     /// Its stream has ended, and no write has taken it away since.
     is_abandoned: bool,
+}
+
+impl Hold {
+    /// L7: the removals after `since` answer for this revoked hold, until it is confirmed.
+    fn leave_over(&self, id: u64, since: Position, desk: &Desk) {
+        desk.leftovers().add(id, self.subject, since, self.terms.events.clone());
+    }
 }
 
 /// One incarnation's holds. They end with it.
@@ -79,11 +89,14 @@ pub(crate) struct Holds {
 }
 
 impl Holds {
-    pub(crate) fn new(desk: Desk, door: Door) -> Self {
+    pub(crate) fn new(desk: Desk, door: Door, position: Position) -> Self {
         desk.open(door);
+        desk.leftovers().sweep();
+        desk.leftovers().begin_at(position);
+        let is_active = !desk.leftovers().is_empty();
         Self {
             desk,
-            is_active: false,
+            is_active,
             holds: HashMap::new(),
             by_stream: BTreeSet::new(),
             timers: BTreeSet::new(),
@@ -92,7 +105,7 @@ impl Holds {
             watchlist: Some(Box::default()),
             ended: Vec::new(),
             checking: Vec::new(),
-            position: Position::ZERO,
+            position,
             covered_until: Moment::ZERO,
             has_lapsed: false,
             has_writer: true,
@@ -118,6 +131,7 @@ impl Holds {
                     replica.count_hold(boottime(), blame, Closing::Checking);
                 }
                 Request::Abandon(stream) => {
+                    self.desk.leftovers().sweep();
                     let own = self.by_stream.range((stream, 0)..=(stream, u64::MAX));
                     for id in Vec::from_iter(own.map(|&(_, id)| id)) {
                         self.abandon(id);
@@ -165,7 +179,7 @@ impl Holds {
         self.watchlist = Some(watchlist);
         let now = boottime();
         self.checking.drain(..).for_each(|blame| replica.count_hold(now, blame, Closing::Checked));
-        for (id, blame, reason) in fallen {
+        for Fallen { id, blame, reason, has_expired } in fallen {
             // The write waits for an abandoned hold only as long as for any other.
             if let Some(hold) = self.holds.get_mut(&id)
                 && std::mem::take(&mut hold.is_abandoned)
@@ -181,8 +195,17 @@ impl Holds {
                     replica.count_hold(now, blame, Closing::Overdue);
                     self.timers.insert((*hold.due.insert(now + AWAITED_FOR), id));
                 }
+                // Nobody waits for the holds of an expiry.
+                if has_expired || hold.is_overdue {
+                    hold.leave_over(id, blame.upto, &self.desk);
+                }
             }
         }
+        self.report_leftovers(now, replica);
+    }
+
+    fn report_leftovers(&self, now: Moment, replica: &mut Replica) {
+        self.desk.leftovers().take_news(now).for_each(|it| replica.report_leftover(now, it));
     }
 
     fn is_current(&self, now: Moment) -> bool {
@@ -224,9 +247,10 @@ impl Holds {
                 replica.hurry();
             }
         }
-        if !(self.holds.is_empty() && self.waiting.is_empty()) {
+        if !(self.holds.is_empty() && self.waiting.is_empty() && self.desk.leftovers().is_empty()) {
             self.needed_at = now;
         }
+        self.report_leftovers(now, replica);
         self.is_active = self.needed_at > Moment::ZERO && now < self.needed_at + LINGERS_FOR;
         replica.declare_holds(now, self.is_active);
         self.desk.publish(self.position, self.covered_until, self.by_stream.len());
@@ -244,6 +268,7 @@ impl Holds {
             && let Some(Taking { asker, terms, reply }) = self.waiting.pop_front()
         {
             let id = rand::random();
+            let subject = SubjectHash::of(&fold_subject(asker.question().subject));
             let outcome = if terms.is_abandoned() {
                 Err(HoldError::NotCurrent)
             } else if !self.make_room(watchlist) {
@@ -257,8 +282,14 @@ impl Holds {
             };
             if outcome == Ok(true) {
                 self.by_stream.insert((terms.stream, id));
-                let hold =
-                    Hold { terms, due: None, blame: None, is_overdue: false, is_abandoned: false };
+                let hold = Hold {
+                    terms,
+                    subject,
+                    due: None,
+                    blame: None,
+                    is_overdue: false,
+                    is_abandoned: false,
+                };
                 self.holds.insert(id, hold);
             }
             let taken = |is_allowed: bool| Taken {
@@ -294,7 +325,10 @@ impl Holds {
         self.by_stream.remove(&(hold.terms.stream, id));
         self.desk.count_revoked(reason);
         if let Some(events) = hold.terms.events.take() {
-            events.send(Revocation { hold: id, tag: hold.terms.tag, position, reason }).ok();
+            let is_heard =
+                events.send(Revocation { hold: id, tag: hold.terms.tag, position, reason }).is_ok();
+            // Once it has closed, it shows that the session's application has gone.
+            hold.terms.events = (hold.terms.is_shared || !is_heard).then_some(events);
         }
     }
 
@@ -325,6 +359,7 @@ impl Holds {
                 Some(blame) => {
                     replica.count_hold(now, blame, Closing::Overdue);
                     self.timers.insert((*hold.due.insert(due + AWAITED_FOR), id));
+                    hold.leave_over(id, blame.upto, &self.desk);
                 }
                 // Its session may still be open when a write takes the permission away.
                 None if is_new && !hold.is_abandoned => _ = self.unblamed.insert((due, id)),
@@ -335,6 +370,7 @@ impl Holds {
 
     /// The application says that the session has ended. Returns whether the hold was known.
     fn end(&mut self, id: u64, replica: &mut Replica) -> bool {
+        self.desk.leftovers().remove(id);
         let Some(Hold { blame, is_overdue, .. }) = self.forget(id) else { return false };
         let step = if is_overdue { Closing::ConfirmedLate } else { Closing::Confirmed };
         blame.inspect(|&blame| replica.count_hold(boottime(), blame, step));
@@ -356,6 +392,10 @@ impl Holds {
 impl Drop for Holds {
     fn drop(&mut self) {
         self.revoke_all(boottime());
+        // The next incarnation cannot tell which entries take these away.
+        for (&id, hold) in &self.holds {
+            hold.leave_over(id, hold.blame.map_or(self.position, |it| it.upto), &self.desk);
+        }
         self.desk.close();
     }
 }

@@ -66,6 +66,19 @@ impl Watchlist {
         self.watched.get(&number).map_or(0, |it| it.support.reads.len())
     }
 
+    /// Whether the answer to a question has rested on an edge that has expired, or will in `ms`.
+    pub fn expires_within(
+        &self,
+        writer: &Writer,
+        number: u64,
+        ms: u64,
+    ) -> Result<bool, WriteError> {
+        let now_ms = writer.region.header()?.overdue()?.unix_ms(boottime());
+        let time = Expiry::at(now_ms.saturating_add(ms)).max(writer.view().clock());
+        let earliest = self.watched.get(&number).map_or(Expiry::NEVER, |it| it.support.earliest);
+        Ok(earliest != Expiry::NEVER && earliest <= time)
+    }
+
     /// Answers a question, and watches it under a new `number` if it is allowed.
     pub fn add(
         &mut self,

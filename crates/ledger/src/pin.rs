@@ -1,5 +1,7 @@
 //! A read-only view of the ledger at one position (MVCC), for slow work such as queries.
 
+mod losers;
+
 use std::io::{self, Write};
 
 use inforce_index::{Edge, Expiry, Footprint, Halt, Id, Pinned, Relation, Space, View, WriteError};

@@ -120,7 +120,7 @@ impl StateReader {
     }
 
     /// Whatever the reverse index still has to do is waited for outside the state's lock.
-    async fn pin_applied(&self) -> Pinned {
+    pub(crate) async fn pin_applied(&self) -> Pinned {
         let take = |state: &State| (state.ledger.pin_later(), state.ledger.next_expiry());
         let at_once = self.state.try_lock().map(|state| take(&state));
         let (pin, next_expiry) = match at_once {

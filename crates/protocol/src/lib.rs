@@ -8,7 +8,7 @@
 //! Those three modules hold the rules, which are proved. [`policy`] holds what is only tuned.
 //! Rules are cited by the names that docs/rules.md gives them: C1 to C11 for a cache, K1 to K5
 //! for a check, T1 to T11 for a relay, N1 to N7 for a node, W1 for a write, H1 to H7 for histories,
-//! O1 to O4 for scopes, L1 to L6 for holds and R1 to R3 for the roster.
+//! O1 to O4 for scopes, L1 to L7 for holds and R1 to R3 for the roster.
 
 pub mod cache;
 pub mod node;
@@ -24,6 +24,7 @@ mod clock;
 mod founding;
 mod head;
 mod holding;
+mod leftovers;
 mod log_prefix;
 mod message;
 mod name;
@@ -45,6 +46,7 @@ pub use backoff::Backoff;
 pub use clock::{BadClockSetting, ClockSetting, ClockTrust, HOST_SKEW};
 pub use founding::{FoundingRecord, Foundings, SignedRecord};
 pub use head::{Head, Membership, Part, Range, Section, Sections};
+pub use leftovers::{LEFTOVERS_REPEATED_EVERY, Leftover, SubjectHash};
 pub use log_prefix::{Author, Generation, LogPrefix, Mark, Misfit, Span};
 pub use message::holds::{
     Blame, HOLDS_CURRENT_FOR, HOLDS_END_WITHIN, Heard, HoldCount, HoldTally, NodeHolds, RelayHolds,

@@ -195,6 +195,7 @@ fn to_relay(message: &protocol::ToRelay) -> impl Display {
             write!(f, "round {round}, has {applied}, follows {:?}, wants {:?}", it.follow, it.want)
         }
         protocol::ToRelay::Holds(it) => write!(f, "at {}, {:?}", it.blame.upto, it.count),
+        protocol::ToRelay::Leftover(it) => write!(f, "{it:?}"),
         protocol::ToRelay::Left(_) => write!(f, "has left"),
     })
 }

@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use inforce_api::{HOLD_HEARTBEAT, HoldEvent, HoldId, Problem, ProblemKind};
 use inforce_cache::holds::Revocation;
+use inforce_http::Tenure;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, timeout_at};
@@ -44,14 +45,17 @@ pub(super) struct Stream {
     id: u64,
     revocations: UnboundedReceiver<Revocation>,
     beat_at: Instant,
+    _tenure: Option<Tenure>,
 }
 
 impl Stream {
-    pub(super) fn open(api: &Arc<Api>) -> Self {
+    pub(super) fn open(api: &Arc<Api>) -> Result<Self, Problem> {
+        let tenure = Tenure::take()?;
         let (sender, revocations) = unbounded_channel();
         let id = rand::random();
         api.streams.0.lock().insert(id, sender);
-        Self { api: Arc::clone(api), id, revocations, beat_at: Instant::now() + HOLD_HEARTBEAT }
+        let beat_at = Instant::now() + HOLD_HEARTBEAT;
+        Ok(Self { api: Arc::clone(api), id, revocations, beat_at, _tenure: tenure })
     }
 
     pub(super) fn id(&self) -> HoldId {

@@ -10,6 +10,7 @@ use inforce_index::{Asks, boottime};
 use inforce_protocol::{Blame, HOLDS_CURRENT_FOR, Moment, Position};
 use tokio::sync::{mpsc, oneshot};
 
+use super::leftovers::Leftovers;
 use crate::inbox::Door;
 
 /// Why a hold was revoked.
@@ -50,7 +51,9 @@ pub struct Revocation {
 pub struct HoldTerms {
     /// Names the holds that are [abandoned](Desk::abandon) together.
     pub stream: u64,
-    /// Takes its revocation, and is dropped after that.
+    /// Whether that stream lasts as long as the application, and not only as this hold.
+    pub is_shared: bool,
+    /// Takes its revocation, and is dropped after that unless the stream is shared.
     pub events: Option<mpsc::UnboundedSender<Revocation>>,
     /// The application's own number for it.
     pub tag: Option<u64>,
@@ -101,6 +104,7 @@ pub(super) enum Request {
 struct Shared {
     /// There is none between two incarnations.
     queue: Mutex<Option<(Door, Vec<Request>)>>,
+    leftovers: Mutex<Leftovers>,
     position: AtomicU64,
     covered_until: AtomicU64,
     standing: AtomicU64,
@@ -127,11 +131,14 @@ impl Desk {
         taken.await.unwrap_or(Err(HoldError::NotCurrent))
     }
 
-    /// The sessions of these holds have ended. Returns how many of them were known.
+    /// The sessions of these holds have ended. Returns zero if none of them was known.
     pub async fn end(&self, holds: Vec<u64>) -> usize {
         let (reply, ended) = oneshot::channel();
-        self.leave(Request::End(holds, reply));
-        ended.await.unwrap_or(0)
+        // The cache may be loading, or may begin to before it has read the request.
+        let forget = || holds.iter().filter(|&&hold| self.leftovers().remove(hold)).count();
+        let left_over = forget();
+        self.leave(Request::End(holds.clone(), reply));
+        left_over.max(ended.await.unwrap_or_else(|_| forget()))
     }
 
     /// Nobody listens to `stream` any longer, so its holds end. That confirms none of them.
@@ -163,6 +170,10 @@ impl Desk {
 
     fn queue(&self) -> MutexGuard<'_, Option<(Door, Vec<Request>)>> {
         self.0.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn leftovers(&self) -> MutexGuard<'_, Leftovers> {
+        self.0.leftovers.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(super) fn leave(&self, request: Request) {

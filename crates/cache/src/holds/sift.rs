@@ -21,7 +21,16 @@ const QUICK_HOLDS: usize = 500;
 /// touches is revoked unchecked, or the cache would fall behind and refuse every check.
 const MOST_WEIGHT: usize = 2 * super::MAX_WEIGHT;
 
-type Fallen = (u64, Blame, RevokeReason);
+/// An expiry's delta can look like a revocation's, and the leader's clock may be this far ahead.
+const CLOCKS_DIFFER_MS: u64 = 1_000;
+
+/// A hold that an entry has taken away.
+pub(super) struct Fallen {
+    pub(super) id: u64,
+    pub(super) blame: Blame,
+    pub(super) reason: RevokeReason,
+    pub(super) has_expired: bool,
+}
 
 /// What a [`Sifting`] needs of a cache's holds.
 pub(crate) struct Loan {
@@ -112,8 +121,9 @@ impl Sifting {
             self.next_section = next_section;
             for id in touched {
                 self.spent += self.watchlist.weight_of(id);
+                let has_expired = self.watchlist.expires_within(writer, id, CLOCKS_DIFFER_MS)?;
                 let reason = judge(&mut self.watchlist, writer, id, self.spent <= MOST_WEIGHT)?;
-                self.fallen.extend(reason.map(|reason| (id, blame, reason)));
+                self.fallen.extend(reason.map(|reason| Fallen { id, blame, reason, has_expired }));
             }
         }
         writer.apply(&self.delta, self.end).map(|()| true)

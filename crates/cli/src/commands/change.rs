@@ -291,7 +291,7 @@ impl Previewable {
             }
         }
         let is_meant = request.waive.contains(&Safeguard::LiftsLockout)
-            && reply.holds.is_none_or(|holds| holds.unconfirmed == 0)
+            && reply.holds.is_none_or(|holds| holds.are_all_closed())
             && reply.receipt.is_some_and(|it| it.only_lets_in(&request.changes));
         Ok(match reply.verdict {
             WriteVerdict::Verified => ExitCode::SUCCESS,

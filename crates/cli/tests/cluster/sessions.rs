@@ -1,4 +1,4 @@
-//! Holds: a write waits for the open sessions that it takes away, and its receipt counts them (L1 to L6).
+//! Holds: a write waits for the open sessions that it takes away, and its receipt counts them (L1 to L7).
 
 mod clients;
 
@@ -134,6 +134,10 @@ fn counts(closed: u32, unconfirmed: u32) -> Value {
     json!({"closed": closed, "unconfirmed": unconfirmed, "servers_unheard": 0})
 }
 
+fn left_over(sessions: u32) -> Value {
+    json!({"closed": 0, "unconfirmed": sessions, "revoked_earlier": sessions, "servers_unheard": 0})
+}
+
 #[tokio::test]
 async fn every_way_of_losing_access_closes_the_session_before_the_write_returns() {
     let cluster = cluster(1, 0).await;
@@ -252,8 +256,8 @@ async fn a_server_that_is_cut_off_is_counted_as_unheard_and_ends_its_holds() {
     let is_cut = |name: &str| ["server-1", "server-2"].contains(&name);
     cluster.network.set_where(|from, to| is_cut(from) || is_cut(to), Flow::Cut);
     let (ran, _) = tokio::join!(cluster.inforce("revoke ana read ward/4").run(), reached.obey());
-    ran.ended(0, "closed 1 open session");
-    ran.ended(0, "1 server with open sessions did not answer");
+    ran.ended(3, "closed 1 open session");
+    ran.ended(3, "1 server with open sessions did not answer");
     assert_eq!(lost.revoked().await.1, HoldReason::NotCurrent);
 
     let mut ids = 0..;
@@ -467,8 +471,29 @@ async fn a_write_that_ends_a_binding_gives_a_scoped_servers_session_its_time() {
         let receipt = write(&cluster, 0, "closed", json!({"op": op, "store": "cafe"})).await;
         assert!(began.elapsed() >= Duration::from_secs(1), "the session had 1 s: {receipt}");
         assert_ne!(receipt["holds"], counts(0, 0));
+        assert_eq!(receipt["verdict"], "unverified");
         stuck.revoked().await;
     }
+}
+
+#[tokio::test]
+async fn a_session_that_outlasts_a_reload_counts_until_it_is_confirmed() {
+    let cluster = cluster(1, 0).await;
+    run(&cluster, &["store create cafe", "grant ana read ward/4", "grant bo read ward/4"]).await;
+    let mut stuck = hold(&cluster, 0, "ana read ward/4").await;
+    run(&cluster, &["cert scope server-1 --stores cafe --grants"]).await;
+    assert_eq!(stuck.revoked().await.1, HoldReason::NotCurrent);
+    let mut ids = (0..).map(|id: u32| id.to_string());
+    let mut revoke =
+        async |name| write(&cluster, 0, &ids.next().unwrap(), change("revoke", name)).await;
+    let _loaded = hold(&cluster, 0, "bo read ward/4").await;
+    eventually("the old incarnation is forgotten", async || {
+        revoke("cy").await["holds"] == counts(0, 0)
+    })
+    .await;
+    assert_eq!(revoke("ana").await["holds"], left_over(1));
+    assert_eq!(stuck.end().await, 204);
+    assert_eq!(revoke("ana").await["holds"], counts(0, 0));
 }
 
 #[tokio::test]
@@ -482,10 +507,9 @@ async fn known_issue_an_unbinding_ends_a_scoped_servers_other_sessions() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no receipt counts the session")]
-async fn known_issue_a_session_that_outlasts_an_expiry_is_in_no_receipt() {
-    let cluster = cluster(1, 0).await;
-    run(&cluster, &["grant ana read ward/4", "grant ana read ward/5"]).await;
+async fn a_session_that_outlasts_an_expiry_counts_against_each_removal_that_may_concern_it() {
+    let cluster = cluster(1, 1).await;
+    run(&cluster, &["grant ana read ward/4", "grant bo read ward/4", "join cy temps"]).await;
     let mut stuck = hold(&cluster, 0, "ana read ward/4").await;
     let mut brief = change("grant", "ana");
     brief["expires_at"] = json!(Timestamp::now() + Duration::from_secs(1));
@@ -498,5 +522,36 @@ async fn known_issue_a_session_that_outlasts_an_expiry_is_in_no_receipt() {
     })
     .await;
     let receipt = write(&cluster, 0, "out", json!({"op": "revoke_all", "subject": "ana"})).await;
-    assert_eq!(receipt["holds"]["unconfirmed"], 1, "no receipt counts the session");
+    assert_eq!((&receipt["holds"], &receipt["verdict"]), (&left_over(1), &json!("unverified")));
+    let others = [
+        (json!({"op": "suspend", "subject": "user:ana"}), left_over(1)),
+        (json!({"op": "suspend", "subject": "temps"}), left_over(1)),
+        (change("revoke", "bo"), counts(0, 0)),
+        (change("grant", "ana"), counts(0, 0)),
+    ];
+    for (nth, (change, holds)) in others.into_iter().enumerate() {
+        assert_eq!(
+            write(&cluster, nth % 3, &nth.to_string(), change).await["holds"],
+            holds,
+            "{nth}"
+        );
+    }
+    assert_eq!(stuck.end().await, 204);
+    assert_eq!(write(&cluster, 1, "again", change("revoke", "ana")).await["holds"], counts(0, 0));
+}
+
+#[tokio::test]
+async fn a_later_block_counts_a_stuck_session_and_a_later_tuple_does_not() {
+    let cluster = cluster(1, 0).await;
+    fs::write(cluster.dir().join("model.json"), MODEL).unwrap();
+    let nurse = "user:ana nurse ward:4 --store ehr";
+    run(&cluster, &["store create ehr", "model write ehr model.json", &format!("grant {nurse}")])
+        .await;
+    let _stuck = hold(&cluster, 0, "user:ana nurse ward:4 ehr").await;
+    cluster.inforce(&format!("revoke {nurse}")).run().await.ended(3, "1 session may still be open");
+    await_metric(&cluster, "holds_unconfirmed_total 1").await;
+    for line in [&format!("revoke {nurse}"), "grant user:ana blocked chart:1 --store ehr"] {
+        cluster.inforce(line).run().await.ended(3, "1 session may still be open");
+    }
+    run(&cluster, &[&format!("grant {nurse}")]).await;
 }

@@ -36,7 +36,10 @@ const STILL_OPEN = [
 
 export function headline(stage) {
   if (stage.stage !== "in_force") return notice(...HEADLINES[stage.stage]);
-  if (fellShort(stage)) return notice(...INCOMPLETE);
+  const { holds, unverified = [] } = stage;
+  const isOnlyUnheard = holds?.servers_unheard && !holds.unconfirmed && unverified.length === 0;
+  const apart = isOnlyUnheard && !stage.receipt_unavailable ? { verdict: undefined } : {};
+  if (fellShort({ ...stage, ...apart })) return notice(...INCOMPLETE);
   return notice(...(mayBeOpen(stage) ? STILL_OPEN : HEADLINES.in_force));
 }
 

@@ -1,5 +1,7 @@
 //! `POST /v1/changes`: makes changes, and replies once they are in force.
 
+mod sessions;
+
 use std::time::{Duration, Instant};
 
 use axum::Json;
@@ -19,6 +21,7 @@ use serde::{Deserialize, Deserializer};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use self::sessions::Sessions;
 use super::age::Sent;
 use super::auth::Caller;
 use super::origin::SameHistory;
@@ -225,8 +228,11 @@ impl Api {
         let is_sure = reply.receipt.is_some() && closed.is_some_and(|it| !it.is_unsure);
         let is_known = |it: &HoldsReceipt| is_sure || *it != HoldsReceipt::default();
         let reply = match holds {
-            Some(holds) if is_known(&holds) => reply.with_holds(holds),
-            Some(_) => reply,
+            Some(holds) => {
+                let Sessions { holds, are_at_stake } =
+                    self.sessions(holds, &proposal, write.position).await;
+                if is_known(&holds) { reply.with_holds(holds, are_at_stake) } else { reply }
+            }
             None => reply.with_unknown_holds(),
         };
         let holds = reply.holds.filter(|_| !redacted);
@@ -269,7 +275,13 @@ fn reply(write: WriteReply, receipt: Option<Receipt>, proposal: &Proposal) -> Ch
 
 fn holds_receipt(Closed { closed, unconfirmed, unheard, .. }: Closed) -> HoldsReceipt {
     let unheard_end_within_ms = (unheard > 0).then_some(HOLDS_END_WITHIN.as_millis() as u32);
-    HoldsReceipt { closed, unconfirmed, servers_unheard: unheard, unheard_end_within_ms }
+    HoldsReceipt {
+        closed,
+        unconfirmed,
+        revoked_earlier: None,
+        servers_unheard: unheard,
+        unheard_end_within_ms,
+    }
 }
 
 /// Turns an outcome that applies nothing, now or before, into its problem.

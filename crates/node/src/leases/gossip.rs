@@ -94,7 +94,7 @@ impl Outbox {
         let mut audience = self.audience.lock();
         let tally = leases.cluster.tally.lock();
         let in_force = tally.finding();
-        let holds = tally.closings.said_by(leases.name);
+        let holds = tally.closings.said_by(clock::now(), leases.name);
         drop(tally);
         if holds.is_some() {
             let message = Message { vouch: audience.vouch, in_force, heartbeat: None, holds };

@@ -4,8 +4,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
+use inforce_feed::clock;
 use inforce_protocol::node::{CLOSING_FOR, Closed};
-use inforce_protocol::{NodeHolds, Position};
+use inforce_protocol::{Leftover, NodeHolds, Position};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -29,7 +30,8 @@ pub(super) struct HoldSignals {
 
 impl HoldSignals {
     pub(super) fn note(&self, news: &NodeHolds, is_own: bool) {
-        if news.has_holders || !news.sums.is_empty() || !news.unheard.is_empty() {
+        let has_revoked = !news.sums.is_empty() || !news.leftovers.is_empty();
+        if news.has_holders || has_revoked || !news.unheard.is_empty() {
             self.are_known.store(true, Release);
         }
         if is_own {
@@ -69,6 +71,14 @@ impl Leases {
             for earlier in open {
                 Box::pin(self.await_closing(earlier, deadline)).await;
             }
+        }
+    }
+
+    /// L7: the sessions that should have ended before `position`, and may not have.
+    pub(crate) fn left_over(&self, position: Position) -> Vec<Leftover> {
+        match self.cluster.holds.are_known.load(Acquire) {
+            true => self.cluster.tally.lock().closings.left_over(clock::now(), position),
+            false => Vec::new(),
         }
     }
 

@@ -6,7 +6,9 @@ use super::Effect;
 use super::partials::Partials;
 use crate::bulletin::Bulletin;
 use crate::holding::{Held, Unusable};
-use crate::time::usable;
+use crate::leftovers::Leftovers;
+use crate::message::holds::LONGEST_COVERED_TRIP;
+use crate::time::{usable, with_usable};
 use crate::{
     Blame, ClockTrust, Grant, Head, HoldCount, HoldTally, Incarnation, Moment, Origin, RelayId,
     TALLIES_KEPT_FOR, ToRelay,
@@ -41,8 +43,9 @@ pub(super) struct Holds {
     partials: Partials,
     pub(super) covered_until: Moment,
     tallies: Bulletin<Blame, HoldCount>,
-    /// The version of those that each link has carried.
-    told: Vec<(RelayId, u64)>,
+    pub(super) leftovers: Leftovers,
+    /// The versions of those two that each link has carried.
+    told: Vec<(RelayId, [u64; 2])>,
     /// Whether a write may be waiting for what the home has not been told.
     pub(super) is_pressing: bool,
 }
@@ -57,6 +60,7 @@ impl Holds {
             partials: Partials::default(),
             covered_until: Moment::ZERO,
             tallies: Bulletin::default(),
+            leftovers: Leftovers::default(),
             told: Vec::new(),
             is_pressing: false,
         }
@@ -79,7 +83,9 @@ impl Holds {
     #[inline]
     pub(super) fn receive(&mut self, now: Moment, relay: RelayId, sent: Moment, grant: &Grant) {
         if grant.covers_holds && self.declared_at.is_some_and(|at| at < sent) {
-            if let Some(lease) = grant.lease {
+            if let Some(mut lease) = grant.lease {
+                let trip = now.since(sent).min(LONGEST_COVERED_TRIP);
+                lease.length = lease.length.max(with_usable(trip));
                 self.unusable.add(now, Held { lease, sent, round: grant.id.round.number });
             } else if let RelayId::Node(node) = relay {
                 self.partials.receive(now, node, sent, grant, true);
@@ -126,23 +132,27 @@ impl Holds {
     /// A new link has carried nothing.
     pub(super) fn connected(&mut self, now: Moment, relay: RelayId) {
         self.told.retain(|(to, _)| *to != relay);
+        self.leftovers.forget(now);
         self.tallies.forget(now, TALLIES_KEPT_FOR, usize::MAX);
     }
 
     /// L3: call it before each report to `relay`.
     #[inline]
     pub(super) fn tell(&mut self, relay: RelayId, effects: &mut VecDeque<Effect>) {
-        if self.tallies.version() > 0 {
+        if self.tallies.version() > 0 || self.leftovers.version() > 0 {
             self.tell_news(relay, effects);
         }
     }
 
     fn tell_news(&mut self, relay: RelayId, effects: &mut VecDeque<Effect>) {
         let place = self.told.iter().position(|(to, _)| *to == relay).unwrap_or_else(|| {
-            self.told.push((relay, 0));
+            self.told.push((relay, [0; 2]));
             self.told.len() - 1
         });
-        let seen = std::mem::replace(&mut self.told[place].1, self.tallies.version());
+        let versions = [self.tallies.version(), self.leftovers.version()];
+        let [seen, seen_leftovers] = std::mem::replace(&mut self.told[place].1, versions);
+        let leftovers = self.leftovers.since(seen_leftovers);
+        effects.extend(leftovers.map(|it| Effect::Tell(relay, ToRelay::Leftover(it))));
         let Self { cache, origin, .. } = *self;
         for (blame, &count) in self.tallies.since(seen) {
             let tally = HoldTally { cache, origin, blame, count };

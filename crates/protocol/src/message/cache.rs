@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CertificateId, ClockTrust, Generation, HoldTally, Incarnation, Lease, Mark, Origin, Range,
-    RequestId, SignedRecord,
+    CertificateId, ClockTrust, Generation, HoldTally, Incarnation, Lease, Leftover, Mark, Origin,
+    Range, RequestId, SignedRecord,
 };
 
 /// From a cache to a relay.
@@ -19,6 +19,8 @@ pub enum ToRelay {
     Left(Incarnation),
     /// Comes before the report of its position, and again whenever it has changed (L3).
     Holds(HoldTally),
+    /// Comes before the next report (L7).
+    Leftover(Leftover),
 }
 
 /// All that a cache has to say. Each says it all again, so only the newest matters.

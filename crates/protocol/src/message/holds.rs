@@ -1,4 +1,4 @@
-//! What caches, relays and nodes say of holds (L1 to L6).
+//! What caches, relays and nodes say of holds (L1 to L7).
 //!
 //! A hold is a permission that an application keeps open. No report and no vouch waits for one. Instead,
 //! each level first passes on what it knows of holds, on the same link, so whoever has heard a report
@@ -9,10 +9,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GRACE_PERIOD, Incarnation, Origin, Position};
+use crate::{GRACE_PERIOD, Incarnation, Leftover, Origin, Position};
 
 /// For this long after its cover has ended, a cache still tells applications that their holds stand.
 pub const HOLDS_CURRENT_FOR: Duration = Duration::from_millis(250);
+
+/// L1: a lease that is shorter than its round trip covers holds until it arrives, for up to this long
+/// from its request. A distant server gets no others.
+pub(crate) const LONGEST_COVERED_TRIP: Duration = Duration::from_millis(350);
 
 /// L2: this long after a cache's cover has ended, its holds have been revoked, by the agent or by an
 /// application that has heard nothing for the grace period.
@@ -20,7 +24,9 @@ pub const HOLDS_END_WITHIN: Duration = Duration::from_secs(2);
 
 // The server's clock may be 10% slow, and the other's 10% fast.
 const _: () = assert!(
-    (HOLDS_CURRENT_FOR.as_millis() + GRACE_PERIOD.as_millis()) * 11 / 9
+    (LONGEST_COVERED_TRIP.as_millis() + HOLDS_CURRENT_FOR.as_millis() + GRACE_PERIOD.as_millis())
+        * 11
+        / 9
         < HOLDS_END_WITHIN.as_millis()
 );
 
@@ -120,6 +126,8 @@ pub struct RelayHolds {
     pub roll: Vec<(Incarnation, Heard)>,
     /// Their tallies.
     pub tallies: Vec<HoldTally>,
+    /// Their sessions that should have ended.
+    pub leftovers: Vec<Leftover>,
 }
 
 /// What a node has to tell the nodes since it last did.
@@ -135,4 +143,6 @@ pub struct NodeHolds {
     pub unheard: Vec<(Position, u32)>,
     /// Up to here, it may have vouched without knowing of some cache with holds.
     pub unsure_upto: Position,
+    /// The sessions that should have ended.
+    pub leftovers: Vec<Leftover>,
 }

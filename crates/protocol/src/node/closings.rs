@@ -7,7 +7,10 @@ use smallvec::SmallVec;
 
 use super::holders::{MOST_SUMS, SUMS_KEPT_FOR};
 use crate::bulletin::Bulletin;
-use crate::{Blame, HoldCount, Moment, NodeHolds, NodeName, Origin, Position, Rosters, Token};
+use crate::leftovers::Leftovers;
+use crate::{
+    Blame, HoldCount, Leftover, Moment, NodeHolds, NodeName, Origin, Position, Rosters, Token,
+};
 
 /// No hold has more than 1 s to close. After this long, its server must have fallen silent.
 pub const CLOSING_FOR: Duration = Duration::from_millis(1_250);
@@ -82,11 +85,13 @@ impl Word {
 #[derive(Debug, Default)]
 pub struct Closings {
     words: BTreeMap<NodeName, Word>,
+    leftovers: Leftovers,
 }
 
 impl Closings {
     /// Takes what the node that has proved to be `from` has said.
     pub fn hear(&mut self, now: Moment, from: NodeName, news: &NodeHolds) {
+        news.leftovers.iter().for_each(|&it| _ = self.leftovers.hear(now, it));
         let word = self.words.entry(from).or_default();
         word.origin = news.origin;
         word.has_holders = news.has_holders;
@@ -105,14 +110,20 @@ impl Closings {
     }
 
     /// Everything that `node` has said, if it has said anything.
-    pub fn said_by(&self, node: NodeName) -> Option<NodeHolds> {
+    pub fn said_by(&self, now: Moment, node: NodeName) -> Option<NodeHolds> {
         self.words.get(&node).map(|word| NodeHolds {
             origin: word.origin,
             has_holders: word.has_holders,
             unsure_upto: word.unsure_upto,
             sums: word.sums.since(0).map(|(blame, &count)| (blame, count)).collect(),
             unheard: word.unheard.iter().map(|(&from, &count)| (from, count)).collect(),
+            leftovers: self.leftovers.current(now).collect(),
         })
+    }
+
+    /// L7: the sessions that should have ended before `position`, and may not have.
+    pub fn left_over(&self, now: Moment, position: Position) -> Vec<Leftover> {
+        self.leftovers.current(now).filter(|it| it.sessions > 0 && it.since < position).collect()
     }
 
     /// The positions before `write` that took away holds which may still be closing.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use crate::bulletin::Bulletin;
+use crate::leftovers::Leftovers;
 use crate::{
     Blame, HOLDS_END_WITHIN, Heard, HoldCount, HoldTally, Incarnation, LogPrefix, Moment,
     NodeHolds, Position, RelayHolds, RelayId,
@@ -63,6 +64,8 @@ pub(super) struct Holders {
     /// What the nodes have yet to be told, but for the sums after the version `told`.
     news: Option<NodeHolds>,
     told: u64,
+    leftovers: Leftovers,
+    told_leftovers: u64,
 }
 
 impl Holders {
@@ -88,6 +91,11 @@ impl Holders {
                 && blame.upto.0.saturating_sub(nearest.0) <= PLAUSIBLE_POSITIONS
             {
                 self.count(now, blame, cache, count);
+            }
+        }
+        for &leftover in &news.leftovers {
+            if self.leftovers.hear(now, leftover) {
+                self.news.get_or_insert_default();
             }
         }
         self.note_holders(now);
@@ -222,7 +230,9 @@ impl Holders {
 
     #[inline]
     pub(super) fn take_news(&mut self, history: &LogPrefix) -> Option<NodeHolds> {
-        let news = self.news.take()?;
+        let mut news = self.news.take()?;
+        news.leftovers.extend(self.leftovers.since(self.told_leftovers));
+        self.told_leftovers = self.leftovers.version();
         let seen = std::mem::replace(&mut self.told, self.tallies.version());
         let sums = self.tallies.since(seen).map(|(blame, it)| (blame, it.values().copied().sum()));
         let origin = history.origin();
@@ -251,6 +261,7 @@ mod tests {
                 is_whole: true,
                 roll: Vec::new(),
                 tallies: Vec::new(),
+                leftovers: Vec::new(),
             };
             holders.roll_for(relay, Moment::ZERO, &news);
         }

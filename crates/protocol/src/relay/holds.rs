@@ -9,9 +9,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::Effect;
 use crate::bulletin::Bulletin;
+use crate::leftovers::Leftovers;
 use crate::{
-    Blame, CacheRequest, HOLDS_END_WITHIN, Heard, HoldTally, Incarnation, Moment, NodeName,
-    Position, RelayHolds, RequestId, TALLIES_KEPT_FOR, ToNode,
+    Blame, CacheRequest, HOLDS_END_WITHIN, Heard, HoldTally, Incarnation, Leftover, Moment,
+    NodeName, Position, RelayHolds, RequestId, TALLIES_KEPT_FOR, ToNode,
 };
 
 /// More would not fit into the first message on a link.
@@ -34,6 +35,7 @@ pub(super) struct Holders {
     holders: BTreeMap<Incarnation, Holder>,
     /// Those that have come since the last sync.
     tallies: Vec<HoldTally>,
+    leftovers: Vec<Leftover>,
     /// The table's vouch at the last review, and when the next is due even if that stays.
     vouch: Option<Position>,
     review_at: Moment,
@@ -80,6 +82,10 @@ impl Holders {
         self.tallies.push(tally);
     }
 
+    pub(super) fn hear_leftover(&mut self, leftover: Leftover) {
+        self.leftovers.push(leftover);
+    }
+
     /// L1: whether a lease that ends by `end` covers the cache's holds, given that each node which backs
     /// it has answered `round`. If so, the cache stays on the roll for as long as they may last.
     #[inline]
@@ -102,6 +108,7 @@ impl Holders {
         roll: &mut Roll,
     ) {
         self.tallies.drain(..).for_each(|tally| roll.hear_tally(now, tally));
+        self.leftovers.drain(..).for_each(|it| roll.has_news |= roll.leftovers.hear(now, it));
         if !self.holders.is_empty() && (vouch != self.vouch || now >= self.review_at) {
             self.review(now, vouch, round, roll);
         }
@@ -135,6 +142,7 @@ struct Listener {
     link: u64,
     /// The version of the tallies that it has carried, if it has carried anything.
     told: Option<u64>,
+    told_leftovers: u64,
 }
 
 /// What the upstream half tells the nodes.
@@ -144,6 +152,7 @@ pub(super) struct Roll {
     /// The changes to those since the last tick.
     changes: Vec<(Incarnation, Heard)>,
     tallies: Bulletin<(Incarnation, Blame), HoldTally>,
+    leftovers: Leftovers,
     listeners: BTreeMap<NodeName, Listener>,
     has_news: bool,
     /// A relay that has never heard of a hold says nothing at all.
@@ -179,7 +188,8 @@ impl Roll {
     }
 
     pub(super) fn connected(&mut self, now: Moment, node: NodeName) {
-        self.listeners.insert(node, Listener { link: now.0, told: None });
+        self.listeners.insert(node, Listener { link: now.0, told: None, told_leftovers: 0 });
+        self.leftovers.forget(now);
         self.has_news |= self.has_spoken;
     }
 
@@ -197,15 +207,17 @@ impl Roll {
 
     fn tell_news(&mut self, now: Moment, incarnation: Incarnation, effects: &mut VecDeque<Effect>) {
         self.has_spoken = true;
-        for (&node, Listener { link, told }) in &mut self.listeners {
+        for (&node, Listener { link, told, told_leftovers }) in &mut self.listeners {
             let seen = told.replace(self.tallies.version());
             let roll = match seen {
                 Some(_) => self.changes.clone(),
                 None => self.caches.iter().map(|(&cache, &heard)| (cache, heard)).collect(),
             };
             let tallies = self.tallies.since(seen.unwrap_or(0)).map(|(_, &it)| it).collect();
-            let news =
-                RelayHolds { incarnation, link: *link, is_whole: seen.is_none(), roll, tallies };
+            let leftovers = self.leftovers.since(*told_leftovers).collect();
+            *told_leftovers = self.leftovers.version();
+            let is_whole = seen.is_none();
+            let news = RelayHolds { incarnation, link: *link, is_whole, roll, tallies, leftovers };
             effects.push_back(Effect::Tell(node, ToNode::Holds(news)));
         }
         self.changes.clear();

@@ -142,7 +142,8 @@ impl Table {
             ToRelay::Request(request) => self.request(now.raw, link, &request),
             ToRelay::Left(incarnation) => self.caches.leave(now.raw, server, incarnation),
             ToRelay::Holds(tally) if may_hold => self.holders.hear_tally(tally),
-            ToRelay::Holds(_) => {}
+            ToRelay::Leftover(leftover) if may_hold => self.holders.hear_leftover(leftover),
+            ToRelay::Holds(_) | ToRelay::Leftover(_) => {}
         }
         self.turns.push(Queue::Heard, link);
     }

@@ -1,11 +1,12 @@
-//! What the nodes know of a cache that has holds (L1 to L6).
+//! What the nodes know of a cache that has holds (L1 to L7).
 
 use std::time::Duration;
 
 use inforce_protocol::cache::Closing;
 use inforce_protocol::node::{CLOSING_FOR, Closed, Closings, Grantor};
 use inforce_protocol::{
-    Blame, GRACE_PERIOD, HOLDS_END_WITHIN, HoldCount, MAX_LEASE, Moment, Position, Rosters, Token,
+    Blame, DEFAULT_LONGEST_LEASE, GRACE_PERIOD, HOLDS_CURRENT_FOR, HOLDS_END_WITHIN, HoldCount,
+    MAX_LEASE, Moment, Position, Rosters, Token,
 };
 
 use crate::world::{At, Message, World, fixed, ms, node, roster};
@@ -180,5 +181,23 @@ fn a_write_waits_for_a_fenced_cache_that_is_still_checking_its_holds() {
         }
         let Closed { closed, is_closing, .. } = receipts.last(&mut world, &[0, 1]);
         assert_eq!((closed, is_closing), ((!falls_silent).into(), false));
+    }
+}
+
+#[test]
+fn the_holds_of_a_distant_cache_stand_although_each_lease_ends_before_it_arrives() {
+    for round_trip in [300, 400, 500] {
+        let mut world = World::with(3, true, DEFAULT_LONGEST_LEASE);
+        world.distances.insert(At::Cache(0), ms(round_trip) / 2);
+        world.add_caches(3, &[]);
+        world.caches[0].may_hold = true;
+        world.settle_for(ms(10_000));
+        seek_cover(&mut world);
+        world.run(ms(2_000));
+        for _ in 0..200 {
+            world.run(ms(10));
+            let covered_until = world.caches[0].replica.holds_covered_until();
+            assert!(world.now < covered_until + HOLDS_CURRENT_FOR, "at {round_trip} ms");
+        }
     }
 }

@@ -226,7 +226,7 @@ impl Administrator {
                 position: write.position.0,
                 at: span.to,
                 closed: holds.closed,
-                unconfirmed: holds.unconfirmed,
+                unconfirmed: holds.unconfirmed - holds.revoked_earlier.unwrap_or(0),
                 unheard_end_within_ms: holds.unheard_end_within_ms,
             }));
         }
