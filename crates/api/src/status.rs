@@ -27,6 +27,9 @@ pub struct Status {
     /// Whether the cluster is the rehearsal of a restore, which no server follows.
     #[serde(default)]
     pub rehearsal: bool,
+    /// Whether the cluster is sealed, and so takes no change ever again.
+    #[serde(default)]
+    pub sealed: bool,
     /// The leader, if it knows one.
     pub leader: Option<NodeName>,
     /// The leader's term.

@@ -212,5 +212,13 @@ async fn cluster(connection: &Connection) -> Verdict {
         is_whole = false;
         detail += "; some servers refuse, since they know of another history: see `inforce status`";
     }
+    for node in status.nodes.iter().filter(|it| !it.voter) {
+        is_whole = false;
+        detail += &format!("; a change of the roster is unfinished for {}", node.name);
+    }
+    if status.sealed {
+        is_whole = false;
+        detail += "; the cluster is sealed, and takes no change";
+    }
     Ok((if is_whole { Grade::Ok } else { Grade::Warning }, detail))
 }

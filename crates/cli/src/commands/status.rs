@@ -5,12 +5,15 @@ mod fleet;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use inforce_api::{NodeState, Outage, StateSize, Status, TokenWarning};
+use inforce_api::{NodeState, NodeStatus, Outage, StateSize, Status, TokenWarning};
 
 use crate::connection::Connection;
 use crate::failure::TRY_AGAIN;
 use crate::output::{Output, alarm, harmless, table, word};
 use crate::wording::MEGABYTE;
+
+const SEALED: &str = "SEALED: This cluster answers checks, but takes no change, not even a \
+    revocation. See \"Moving a cluster\" in docs/backups.md.";
 
 /// Show the nodes, the leader, the relays, the caches, and who is delaying writes
 ///
@@ -43,6 +46,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
         .iter()
         .map(|outage| outage.advice.clone())
         .chain(two_histories(&status))
+        .chain(status.sealed.then(|| SEALED.to_owned()))
         .chain(parts)
         .chain(stopped_providers(&status))
         .chain(unidentified(&status))
@@ -68,6 +72,12 @@ fn summary(status: &Status) -> String {
     if status.state == NodeState::Serving && !status.reaches_majority {
         summary += &format!(
             "\n{node} cannot reach a majority of the nodes, so this view may be far behind."
+        );
+    }
+    for NodeStatus { name, .. } in status.nodes.iter().filter(|it| !it.voter) {
+        summary += &format!(
+            "\n{name} is not on the roster, and takes no change. Unless `inforce roster` is at \
+             work, run that command again, or `inforce roster remove {name}`."
         );
     }
     if !status.upgrade_waits_for.is_empty() {

@@ -8,7 +8,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, reader, reply};
+use crate::harness::{Cluster, eventually, reader, reply};
 
 #[tokio::test]
 async fn requests_that_were_left_out_are_neither_merged_nor_split() {
@@ -156,5 +156,19 @@ async fn a_second_undo_within_a_hold_keeps_its_lockouts_and_the_providers_users(
     for (id, name) in [(ana, "berg"), (unmentioned, "bo")] {
         let user = reply(cluster.http(0, Method::GET, &format!("/scim/v2/Users{id}"))).await.1;
         assert_eq!(user["userName"], name, "{user}");
+    }
+}
+
+#[tokio::test]
+async fn status_and_doctor_say_that_only_a_restore_lets_a_sealed_cluster_change() {
+    let cluster = Cluster::start(0).await;
+    let says = async |command, what| cluster.inforce(command).run().await.stdout.contains(what);
+    let hints = [("status", "SEALED"), ("doctor", "the cluster is sealed")];
+    for (command, hint) in hints {
+        assert!(!says(command, hint).await);
+    }
+    cluster.run_all(&["seal --for-good"]).await;
+    for (command, hint) in hints {
+        eventually("the seal is shown", async || says(command, hint).await).await;
     }
 }

@@ -93,6 +93,7 @@ pub(super) fn status_for_owner(whole: Status) -> Status {
         outage: whole.outage.map(outage),
         two_histories: None,
         rehearsal: whole.rehearsal,
+        sealed: whole.sealed,
         leader: whole.leader,
         term: whole.term,
         committed: whole.committed,

@@ -60,6 +60,7 @@ impl Api {
                 }),
             two_histories: self.advice_to_amend(),
             rehearsal: rights.founding_kind == FoundingKind::Rehearsal,
+            sealed: rights.mode.sealed,
             leader: log.leader,
             term: log.term,
             committed: log.committed.max(in_force),
