@@ -5,14 +5,21 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use clap::CommandFactory;
 use inforce_api::client::Client;
 use inforce_api::{AT_REHEARSAL, AT_RETIRED};
 use inforce_local::ClusterFile;
 
 use crate::failure::BadInput;
+use crate::output::warn;
+use crate::settings::urls_on_file;
+use crate::startup::start_again;
 
 /// A token is never a flag, since any user of the machine can read a command line.
 const TOKEN_VARIABLE: &str = "INFORCE_TOKEN";
+
+/// How often a service looks whether its config file names other nodes.
+const SETTINGS_POLL: Duration = Duration::from_secs(2);
 
 /// How to reach the HTTP API.
 ///
@@ -60,6 +67,22 @@ impl Connection {
     /// A client of the cluster.
     pub(crate) fn client(&self) -> Result<Client> {
         self.configure().context(BadInput)
+    }
+
+    /// Has this process, which runs `subcommand`, start again once the config file that gave it its nodes
+    /// names others. It would otherwise outlive them all.
+    pub(crate) fn follow_config_file(&self, subcommand: &'static str) {
+        let grammar: clap::Command = crate::Cli::command();
+        let Some(urls) = urls_on_file(&grammar, subcommand).filter(|it| *it == self.urls) else {
+            return;
+        };
+        tokio::spawn(async move {
+            while urls_on_file(&grammar, subcommand).is_none_or(|it| it == urls) {
+                tokio::time::sleep(SETTINGS_POLL).await;
+            }
+            warn(format_args!("starting again, since the config file names other nodes"));
+            warn(format_args!("warning: cannot start again: {}", start_again()));
+        });
     }
 
     fn configure(&self) -> Result<Client> {

@@ -105,6 +105,17 @@ fn as_flags(command: &Command, given: &ArgMatches, settings: &Table) -> Vec<OsSt
     flags.into_iter().map(Into::into).collect()
 }
 
+/// The nodes' URLs that the config file now gives to `subcommand`, if it is sound and gives any.
+pub(crate) fn urls_on_file(grammar: &Command, subcommand: &str) -> Option<Vec<String>> {
+    let path = config_path().filter(|it| it.is_file())?;
+    let file: Table = inforce_files::read_text(&path).ok()?.parse().ok()?;
+    reject_unknown_keys(grammar, &file).ok()?;
+    let value = inherit(&file, subcommand).remove("url")?;
+    let values = value.as_array().map_or(std::slice::from_ref(&value), Vec::as_slice);
+    let urls = values.iter().filter_map(Value::as_str).flat_map(|it| it.split(','));
+    Some(Vec::from_iter(urls.map(str::to_owned))).filter(|it| !it.is_empty())
+}
+
 /// Found by hand, because the file has to be read before the command line can be parsed.
 fn config_path() -> Option<PathBuf> {
     let args: Vec<OsString> = env::args_os().take_while(|arg| arg != "--").collect();

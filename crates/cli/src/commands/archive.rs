@@ -76,6 +76,7 @@ pub(crate) async fn run(Args { dir, connection }: Args, output: Output) -> Resul
     let archive = dir.join(ARCHIVE_DIR);
     become_member(output)?;
     let interrupted = interrupted()?;
+    connection.follow_config_file("archive");
     let writer = Writer::open(&archive).with_context(|| archive.display().to_string())?;
     let has_found_damage = &AtomicBool::new(false);
     let (reached, end) = watch::channel(None);

@@ -73,6 +73,9 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
     let caches = regions(&args).context(BadInput)?;
     let caches = caches.into_iter().map(|path| (path.clone(), Cache::open(path))).collect();
     let client = args.connection.client()?;
+    if args.rounds.is_none() {
+        args.connection.follow_config_file("probe");
+    }
     let mut probe = Probe { client, caches, report: args.report, output, answered: 0 };
     probe.report(ProbeReport::Well);
     let mut interrupted = pin!(interrupted()?);

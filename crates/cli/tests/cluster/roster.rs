@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use crate::harness::Answer::Allow;
-use crate::harness::{Cluster, LEASE, eventually, reader, reply};
+use crate::harness::{BINARY, Cluster, LEASE, eventually, reader, reply};
 
 async fn start(nodes: usize, spare_nodes: usize) -> Cluster {
     Cluster::start_with(|config| {
@@ -359,6 +359,11 @@ async fn a_new_node_counts_only_once_every_cache_holds_its_leases() {
     })
     .await;
     cluster.network.heal();
+    for (command, hint) in [("status", "roster remove node-4"), ("doctor", "unfinished for node-4")]
+    {
+        let gives_it = async || cluster.inforce(command).run().await.stdout.contains(hint);
+        eventually("the abandoned change is shown", gives_it).await;
+    }
     assert_eq!(roster(&cluster, &format!("add {}", new.address)).await[3], "node-4");
 }
 
@@ -462,4 +467,22 @@ async fn a_node_that_has_just_restarted_calls_no_member_a_stranger() {
     assert_eq!(alone.code, Some(75), "{alone:#?}");
     nodes[1..].iter().for_each(|node| node.start().unwrap());
     assert_eq!(roster(&cluster, "remove node-3").await, json!(["node-1", "node-2"]));
+}
+
+#[tokio::test]
+async fn the_archiver_turns_to_the_nodes_that_its_settings_name_now() {
+    let cluster = Cluster::start(0).await;
+    let settings = cluster.dir().join("upkeep.toml");
+    let name_only = |node: usize| {
+        std::fs::write(&settings, format!("url = [\"{}\"]", cluster.nodes()[node].url)).unwrap();
+    };
+    name_only(0);
+    let [dir, config] = [cluster.dir(), &settings].map(|it| it.display().to_string());
+    let argv = [BINARY, "archive", &dir, "--cluster", &dir, "--config", &config].map(String::from);
+    let archiver = inforce_local::Process::new(argv.into(), cluster.dir().join("archiver.log"));
+    archiver.start().unwrap();
+    cluster.wait_for_archive().await;
+    cluster.nodes()[0].kill();
+    name_only(1);
+    cluster.wait_for_archive().await;
 }
