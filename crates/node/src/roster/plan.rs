@@ -88,7 +88,7 @@ impl View {
         }
         let mut others = self.roster.0.iter().filter(|other| **other != node && !force);
         let lack = others.find_map(|other| self.lack(other, false));
-        let lack = lack.or_else(|| self.other_drain(node).filter(|_| !force));
+        let lack = lack.or_else(|| self.drain_of(|it| it != node && !force));
         Ok(match lack.or_else(|| self.lack_of_majority(&self.roster, Some(node), force)) {
             Some(lack) => Step::Wait(lack),
             None if !self.is_settled => Step::Wait("a roster change to be in force".into()),
@@ -97,13 +97,13 @@ impl View {
         })
     }
 
-    /// Another node that has been drained, and still runs, may be stopped at any moment.
-    fn other_drain(&self, node: NodeName) -> Option<String> {
+    /// A node that has been drained, and still runs, may be stopped at any moment.
+    fn drain_of(&self, is_needed: impl Fn(NodeName) -> bool) -> Option<String> {
         let still_runs =
             |it: &Drained| self.services.get(&it.node).is_some_and(|now| now.run == it.run);
         let drained = self.services.values().filter_map(|it| it.drained).filter(still_runs);
         let say_so = self.services.iter().filter(|(_, it)| it.is_drained).map(|(&name, _)| name);
-        let other = drained.map(|it| it.node).chain(say_so).find(|it| *it != node)?;
+        let other = drained.map(|it| it.node).chain(say_so).find(|&it| is_needed(it))?;
         Some(format!("{other}, which has been drained, to restart"))
     }
 
@@ -143,7 +143,10 @@ impl View {
         force: bool,
     ) -> Option<String> {
         let present = voters.0.iter().filter(|voter| Some(**voter) != absent);
-        let lacks: Vec<_> = present.map(|voter| self.lack(voter, force)).collect();
+        let lack = |voter: &NodeName| {
+            self.lack(voter, force).or_else(|| self.drain_of(|it| it == *voter && !force))
+        };
+        let lacks: Vec<_> = present.map(lack).collect();
         let is_majority = lacks.iter().filter(|lack| lack.is_none()).count() >= voters.majority();
         let first = lacks.into_iter().flatten().next();
         (!is_majority).then(|| first.unwrap_or("more nodes: the others are no majority".into()))
@@ -249,6 +252,20 @@ mod tests {
         assert_eq!(view.step_towards(&change), Ok(Step::Change(Change::RemoveLearner(1.into()))));
         view.former_members.insert(view.members.remove(0).name);
         assert_eq!(view.step_towards(&change), Ok(Step::Done));
+    }
+
+    #[test]
+    fn no_change_relies_on_a_node_that_has_been_drained() {
+        let removal =
+            |node: u64, force| RosterChange { add: None, remove: Some(node.into()), force };
+        let [mut three, mut five] = [3, 5].map(view);
+        for view in [&mut three, &mut five] {
+            view.services.insert(2.into(), Service { is_drained: true, ..FIT });
+        }
+        waits_for(three.step_towards(&removal(3, false)), "node-2, which has been drained");
+        for (view, node, force) in [(&three, 3, true), (&three, 2, false), (&five, 3, false)] {
+            assert!(matches!(view.step_towards(&removal(node, force)), Ok(Step::Change(_))));
+        }
     }
 
     #[test]
