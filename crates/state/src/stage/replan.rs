@@ -9,7 +9,7 @@ use std::io;
 
 use bytes::Bytes;
 use inforce_api::AuditOutcome;
-use inforce_audit::{Event, EventKind};
+use inforce_audit::{Event, EventKind, TrailInput};
 use inforce_index::Delta;
 use inforce_ledger::{Op, Outcome, Request};
 use inforce_log::{Body, Committed};
@@ -144,9 +144,7 @@ impl Attempts {
 }
 
 impl State {
-    /// Takes note that the entry with this `command` is about to be skipped, and that these come
-    /// `later`. Returns the staged request that is lost with it, if one is.
-    pub fn prepare_skip(&mut self, command: &Bytes, later: &[Committed]) -> Bytes {
+    fn attempts_in(&self, later: &[Committed]) -> Attempts {
         let mut attempts = Attempts::default();
         let begun = self.staging.as_ref().filter(|_| !self.staged_entry.is_empty());
         attempts.staged.extend(begun.map(|it| (it.id, request_in(&self.staged_entry))));
@@ -160,6 +158,46 @@ impl State {
                 attempts.open_stage = None;
             }
         }
+        attempts
+    }
+
+    /// Goes on as if the entries up to `last`, which an archive has lost, had been skipped. No cluster
+    /// may serve this state. It only shows what the later entries had asked for.
+    pub fn pass_lost(&mut self, last: Position, term: u64) -> io::Result<()> {
+        while self.ledger.position() < last {
+            let blank =
+                Committed { position: self.ledger.position().next(), term, body: Body::Blank };
+            self.apply(&blank, &mut Consequences::default())?;
+        }
+        Ok(())
+    }
+
+    /// Shows such a state the entries that come next, in place of any that it was shown before.
+    pub fn look_ahead(&mut self, later: &[Committed]) {
+        self.after_skip = Some(self.attempts_in(later).hindsight);
+    }
+
+    /// Whether such a state has just failed to apply a request that `entry` had applied.
+    pub fn has_dropped(&self, entry: &Committed, reply: &[u8], news: &[TrailInput]) -> bool {
+        let Body::Proposed { command: Some(command), .. } = &entry.body else { return false };
+        let had_applied = |it: &Hindsight| {
+            !it.undecided.contains(&entry.position) && !it.declined.contains_key(&entry.position)
+        };
+        let is_refusal = |it: &TrailInput| matches!(it, TrailInput::Event(it) if it.outcome != AuditOutcome::Applied);
+        let is_commit = || match Command::decode(command) {
+            Ok((Command::Stage(StageCommand::Step { step, .. }), _)) => {
+                matches!(step, Step::Commit(_) | Step::CommitInSecond(..))
+            }
+            _ => false,
+        };
+        self.after_skip.as_ref().is_some_and(had_applied)
+            && (news.iter().any(is_refusal) || (reply.is_empty() && is_commit()))
+    }
+
+    /// Takes note that the entry with this `command` is about to be skipped, and that these come
+    /// `later`. Returns the staged request that is lost with it, if one is.
+    pub fn prepare_skip(&mut self, command: &Bytes, later: &[Committed]) -> Bytes {
+        let attempts = self.attempts_in(later);
         let decoded = Command::decode(command).map(|it| it.0);
         // A stage whose request is whole can do without an unreadable piece, since none is used any more.
         let received = self.staged_entry.len();
