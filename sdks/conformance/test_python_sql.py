@@ -222,7 +222,23 @@ def test_nulls_lookalikes_and_hostile_ids_select_what_checks_allow(select):
     assert 0.1 < seen / (40 * len(ROWS)) < 0.9
 
 
-def test_a_row_that_blocks_a_person_in_any_case_is_left_out(engine, django_models):
+# The provider's users, each with other spellings of hers and with other people's names.
+PEOPLE = {
+    "Ida.Li": ["ida.li", "iDA.lI", "İDA.Lı", "i\u0307da.li", "ida.lie", "ída.li"],
+    "Иван": ["ИВан", "иваН", "Нина", "Ива", "Ян"],
+    "Weiß": ["WEIẞ", "weiſS", "wEISs", "weis", "weißs"],
+    "Nguyệt": ["nguYỆt", "NguyE\u0302\u0323t", "nguyÊ\u0323T", "Nguyet", "Nguyêt"],
+    "Οδυσσεύς": ["ΟΔΥσςΕΎΣ", "οδυσσευ\u0301σ", "Οδυσσευς"],
+    "corp\\Zoë": ["CORP\\zoË", "corp\\zoe", "corp\\zo\\303\\253"],
+    "민수": ["\u1106\u1175\u11ab수", "순미"],
+    "4711": ["47110"],
+}
+BARRED = [None, *PEOPLE, *itertools.chain(*PEOPLE.values())]
+
+
+def open_notes():
+    """Everybody reads each note, unless its row bars them."""
+
     def admits(**kind):
         return {"directly_related_user_types": [{"type": "user", **kind}]}
 
@@ -232,21 +248,20 @@ def test_a_row_that_blocks_a_person_in_any_case_is_left_out(engine, django_model
         "relations": {"barred": {"this": {}}, "can_read": {"difference": can_read}},
         "metadata": {"relations": {"barred": admits(), "can_read": admits(wildcard={})}},
     }
-    names = ["Ida.Li", "ida.li", "iDA.lI", "ida.lie", None]
     fake = inforce.Fake()
     for it in [
         change.create_store("s"),
         change.write_model(
             "s", {"schema_version": "1.1", "type_definitions": [{"type": "user"}, note]}
         ),
-        {"op": "add_people", "users": ["Ida.Li"]},
-        *(change.write_tuple("s", "user:*", "can_read", f"note:{it}") for it in range(5)),
+        {"op": "add_people", "users": [*PEOPLE]},
+        *(change.write_tuple("s", "user:*", "can_read", f"note:{it}") for it in range(len(BARRED))),
     ]:
         fake.admin.write([it])
-    store = fake.cache.store("s")
-    assert not store.check("user:Ida.Li", "can_read", "note:2", links={"barred": "user:iDA.lI"})
-    plan = store.plan("user:Ida.Li", "can_read", "note", columns={"barred": Link("barred")})
+    return fake.cache.store("s")
 
+
+def test_a_row_that_blocks_a_person_in_any_case_is_left_out(engine, django_models):
     class Memo(models.Model):
         id = models.IntegerField(primary_key=True)
         barred = models.TextField(null=True)
@@ -254,16 +269,42 @@ def test_a_row_that_blocks_a_person_in_any_case_is_left_out(engine, django_model
 
     columns = sa.Column("id", sa.Integer), sa.Column("barred", sa.Text)
     memos = sa.Table("memos", sa.MetaData(), *columns)
-    text, params = plan.sql(engine.name, id=Field(type="integer"))
     with engine.begin() as database:
         memos.create(database)
-        database.execute(memos.insert().values(list(enumerate(names))))
-        rows = database.connection.cursor().execute(f"SELECT id FROM memos WHERE {text}", params)
-        assert sorted(it for (it,) in rows) == [3, 4]
-    condition = plan.sqlalchemy(id=memos.c.id, barred=memos.c.barred)
-    assert ids(engine, sa.select(memos.c.id).where(condition)) == [3, 4]
-    found = Memo.objects.using(engine.name).filter(plan.django(id="pk", barred="barred"))
-    assert sorted(found.values_list("id", flat=True)) == [3, 4]
+        database.execute(memos.insert().values(list(enumerate(BARRED))))
+    store, bars, found = open_notes(), memos.alias(), Memo.objects.using(engine.name)
+    for person, many in itertools.product(PEOPLE, [False, True]):
+        user = f"user:{person}"
+        links = [{"barred": [f"user:{it}"] if it else []} for it in BARRED]
+        checks = [
+            store.check(user, "can_read", f"note:{n}", links=it) for n, it in enumerate(links)
+        ]
+        expected = [nth for nth, it in enumerate(checks) if it]
+        assert BARRED.index(person) not in expected
+        plan = store.plan(user, "can_read", "note", columns={"barred": Link("barred", many=many)})
+
+        barred = Field("b.barred", from_="memos b", where="b.id = memos.id") if many else "barred"
+        text, params = plan.sql(engine.name, id=Field(type="integer"), barred=barred)
+        with engine.begin() as database:
+            cursor = database.connection.cursor()
+            rows = cursor.execute(f"SELECT id FROM memos WHERE {text}", params)
+            assert sorted(it for (it,) in rows) == expected, person
+        barred = sa.select(bars.c.barred).where(bars.c.id == memos.c.id) if many else memos.c.barred
+        condition = plan.sqlalchemy(id=memos.c.id, barred=barred)
+        assert ids(engine, sa.select(memos.c.id).where(condition)) == expected, person
+        barred = (found.filter(pk=models.OuterRef("pk")), "barred") if many else "barred"
+        rows = found.filter(plan.django(id="pk", barred=barred)).values_list("id", flat=True)
+        assert sorted(rows) == expected, person
+
+
+def test_the_form_of_cerbos_is_refused_if_a_row_may_block_another_spelling():
+    def plan(user):
+        return open_notes().plan(user, "can_read", "note", columns={"barred": Link("barred")})
+
+    with pytest.raises(inforce.BadArgument, match="cannot ignore case"):
+        plan("user:Ida.Li").cerbos()
+    for user in ["user:4711", "user:Guest"]:
+        assert plan(user).cerbos()["kind"] == "KIND_CONDITIONAL"
 
 
 def test_more_ids_than_a_statement_has_parameters(select):

@@ -134,7 +134,7 @@ pub struct PlanReply {
     pub token: Token,
     /// `false`, `{"and": […]}`, `{"or": […]}`, `{"column", "in": […]}` or `{"column", "not_in": […]}`,
     /// unless the format is `cerbos`. No list is empty. A column with no value satisfies `not_in`.
-    /// With `"any_case": true`, a `not_in` ignores the case of the letters A to Z.
+    /// With `"any_case": true`, a `not_in` ignores case, and how accents are composed.
     pub filter: Value,
     /// The same as a condition for `WHERE`, if the format is a database's.
     #[serde(default, skip_serializing_if = "Option::is_none")]

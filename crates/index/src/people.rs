@@ -13,7 +13,7 @@ use std::borrow::Cow;
 use std::fmt::Write;
 
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
-use unicase::UniCase;
+pub use inforce_model::fold_case;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::relate::Source;
@@ -23,29 +23,7 @@ use crate::{Damaged, Edge, Id, MAX_NAME_BYTES, Relation, Space};
 /// Starts the name of a person's record.
 const PERSON: &str = "\0~";
 
-/// The one spelling that stands for `text` in any case, with its accents composed or not: Unicode's
-/// canonical caseless match. For nearly every name that is its lower case.
-///
-/// Turkish `İ` and `ı` count as `i`, since which letters they pair with depends on the locale.
-pub fn fold_case(text: &str) -> Cow<'_, str> {
-    if text.is_ascii() {
-        let has_capitals = text.bytes().fold(false, |any, it| any | it.is_ascii_uppercase());
-        return if has_capitals { text.to_ascii_lowercase().into() } else { text.into() };
-    }
-    let decomposed = DecomposingNormalizerBorrowed::new_nfd().normalize(text);
-    let folded = UniCase::unicode(decomposed).to_folded_case();
-    let mut letters = String::with_capacity(folded.len());
-    for letter in folded.chars() {
-        match letter {
-            'ı' => letters.push('i'),
-            '\u{307}' if letters.ends_with('i') => {}
-            _ => letters.push(letter),
-        }
-    }
-    ComposingNormalizerBorrowed::new_nfc().normalize(&letters).into_owned().into()
-}
-
-/// The same for a subject that a provider could send: `Ana` and `user:Ana` fold to `ana`, and
+/// [`fold_case`] for a subject that a provider could send: `Ana` and `user:Ana` fold to `ana`, and
 /// `group/Nurses` to `group/nurses`. Any other name stays as it is.
 pub fn fold_subject(name: &str) -> Cow<'_, str> {
     if name.contains('/') {

@@ -5,6 +5,7 @@
 
 #[cfg(feature = "json")]
 mod cerbos;
+mod folding;
 #[cfg(feature = "json")]
 mod json;
 mod sql;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::sql::{Dialect, Parameter, Placeholder, Sql};
 pub use self::table::{BadTable, Field, IdType, Table};
+use crate::fold_case;
 
 /// What a filter calls the row's own id. No column may have this name.
 pub const ID: &str = "id";
@@ -77,7 +79,7 @@ pub enum Filter {
     /// Some value of the column is listed.
     In { column: String, ids: Vec<String> },
     /// No value of the column is listed. That is so if it has none. With `any_case`, a value
-    /// counts as listed if it differs from an id only in the case of the letters A to Z.
+    /// counts as listed if it [folds](fold_case) as an id does.
     NotIn { column: String, ids: Vec<String>, any_case: bool },
 }
 
@@ -95,7 +97,8 @@ impl Filter {
             Self::NotIn { column, ids, any_case: false } => !lists(column, ids),
             Self::NotIn { column, ids, any_case: true } => !values(column)
                 .into_iter()
-                .any(|it| ids.iter().any(|id| id.eq_ignore_ascii_case(it))),
+                .map(fold_case)
+                .any(|it| ids.iter().any(|id| fold_case(id) == it)),
         }
     }
 

@@ -4,6 +4,7 @@
 //! relations into a flat list of [`Step`]s. A worker needs only the steps, and the syntax of
 //! [`Object`]s and [`User`]s.
 
+mod case;
 #[cfg(feature = "compiler")]
 mod compiler;
 mod condition;
@@ -15,6 +16,7 @@ mod step;
 mod syntax;
 mod unanswerable;
 
+pub use case::fold_case;
 #[cfg(feature = "compiler")]
 pub use compiler::{
     BadModel, Definition, Label, Leaf, Loss, MAX_MODEL_BYTES, MAX_RELATIONS, MAX_STEPS, Plan,

@@ -84,6 +84,9 @@ pub struct Users {
     /// Those whom the model excludes from a wildcard among `users`. OpenFGA has no such field.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub excluded_users: Vec<User>,
+    /// Those of them whom it excludes under every spelling, since they are an identity provider's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub excluded_in_any_case: Vec<User>,
 }
 
 /// `type:id`, in parts.

@@ -59,7 +59,7 @@ export interface Field {
   where?: string;
 }
 
-/** No list is empty. A column with no value satisfies `not_in`. `any_case` ignores the case of A to Z. */
+/** No list is empty. A column with no value satisfies `not_in`. `any_case` ignores case, in any script. */
 export type Filter =
   | { and: Filter[] }
   | { or: Filter[] }

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping
+from itertools import cycle, repeat
 from typing import Any, NamedTuple
 
 import sqlalchemy as sa
@@ -53,20 +54,23 @@ class _InferredTest(_Test):
 
 
 class _Form(FunctionElement[Any]):
-    """Its arguments are the SQL, the column, the ids, and the number in the SQL's comment."""
+    """Its arguments are the SQL, the column, the number in the SQL's comment, and its lists."""
 
     name = "inforce_form"
     inherit_cache = True
 
 
 def _form(sql: Sql, column: Any) -> _Form:
-    [ids, *_] = sql.params
-    type_: Any = sa.Text() if isinstance(ids, str) else sa.ARRAY(sa.Text())
+    first = sql.params[0]
+    type_: Any = sa.Text() if isinstance(first, str) else sa.ARRAY(sa.Text())
+    # A list that the SQL repeats may be long, and is bound once.
+    lists = [first] if all(it == first for it in sql.params) else sql.params
     comment = re.search(r"/\* (\d+) \*/", sql.text)
     # As a part of the text, each new number would push another statement out of the cache.
     text = sql.text.replace(comment[0], "/* # */") if comment else sql.text
     number: Any = sa.bindparam(None, int(comment[1]) if comment else 0, literal_execute=True)
-    return _Form(sa.literal_column(text), column, sa.bindparam(None, ids, type_=type_), number)
+    bound = [sa.bindparam(None, it, type_=type_) for it in lists]
+    return _Form(sa.literal_column(text), column, number, *bound)
 
 
 @compiles(_Test)
@@ -76,9 +80,9 @@ def _compile(test: _Test, compiler: SQLCompiler, **options: Any) -> str:
     if dialect not in DIALECTS:
         raise BadArgument(f"a plan has no SQL for {dialect}", "bad_setting")
     form: Any = dict(zip(DIALECTS, test.clauses))[dialect]
-    text, *parts = form.clauses
-    marked = dict(zip("@?#", parts))
-    return re.sub("[@?#]", lambda it: compiler.process(marked[it[0]], **options), text.name)
+    text, column, number, *lists = form.clauses
+    marked = {"@": repeat(column), "#": repeat(number), "?": cycle(lists)}
+    return re.sub("[@?#]", lambda it: compiler.process(next(marked[it[0]]), **options), text.name)
 
 
 @compiles(_InferredTest)

@@ -12,11 +12,11 @@ use std::collections::BTreeSet;
 
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_index::{Id, Space};
-use inforce_model::{Malformed, Object, Tuple, User, WILDCARD};
+use inforce_model::{Malformed, Object, Tuple, User, WILDCARD, fold_case};
 
 use self::graph::Graph;
 use self::walk::Sign;
-use crate::case::people::{others_of, unstored_spellings};
+use crate::case::people::{is_person, others_of, unstored_spellings};
 use crate::{Model, Pin};
 
 /// The most objects or users of one list.
@@ -52,6 +52,8 @@ pub struct UserIds {
     pub allowed: Vec<String>,
     /// Those who do not, although the wildcard does.
     pub excluded: Vec<String>,
+    /// The folded names of the people among those. The wildcard stands for no spelling of theirs.
+    pub excluded_in_any_case: Vec<String>,
 }
 
 /// Makes lists in one scope.
@@ -143,8 +145,8 @@ impl Lister<'_> {
         if !ids.allowed.iter().any(|id| id == WILDCARD) {
             ids.excluded.clear();
         }
-        let people =
-            ids.excluded.iter().filter(|_| wanted.kind == "user" && wanted.relation.is_none());
+        let are_users = wanted.kind == "user" && wanted.relation.is_none();
+        let people = ids.excluded.iter().filter(|_| are_users);
         let view = self.pin.index.view();
         for id in BTreeSet::from_iter(people.flat_map(|it| unstored_spellings(view, it))) {
             let user = User { object: Object { kind: wanted.kind, id: &id }, relation: None };
@@ -152,6 +154,9 @@ impl Lister<'_> {
                 ids.excluded.push(id);
             }
         }
+        let people = ids.excluded.iter().filter(|it| are_users && is_person(view, it));
+        let people = BTreeSet::from_iter(people.map(|it| fold_case(it).into_owned()));
+        ids.excluded_in_any_case = Vec::from_iter(people);
         ids.allowed.sort_unstable();
         ids.excluded.sort_unstable();
         (ids.excluded.len() <= MAX_LISTED).then_some(ids).ok_or(ListError::TooLong)

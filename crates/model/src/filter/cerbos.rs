@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use super::folding::Folding;
 use super::table::Layout;
 use super::{BadTable, Columns, Field, Filter, ID, IdType, Table};
 
@@ -28,6 +29,12 @@ fn condition(filter: &Filter, layout: Layout<'_>) -> Result<Value, BadTable> {
         Filter::In { column, ids } | Filter::NotIn { column, ids, .. } => (column, ids),
     };
     let (field, many) = layout.find(column)?;
+    if matches!(filter, Filter::NotIn { any_case: true, .. })
+        && field.id_type == IdType::Text
+        && !Folding::of(ids).is_needless()
+    {
+        return Err(BadTable::AnyCase(column.clone()));
+    }
     let attribute = if column == ID { "" } else { "attr." };
     let variable = json!({"variable": format!("request.resource.{attribute}{column}")});
     let values = json!({"value": values(column, ids, layout.describes(column).then_some(field))?});

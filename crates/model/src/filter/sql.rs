@@ -4,17 +4,22 @@
 //! if it is spelled so byte for byte, whatever its column's collation or affinity. An index serves
 //! only the database's own comparison, so a list that selects rows is tested both ways. A list that
 //! keeps rows out is tested only exactly, since a value that either test missed would let its row in.
-//! One that does so in any case compares both sides in small letters, by no locale.
+//! One that does so in any case compares both sides in small letters, by no locale, and then
+//! [folds](Folding) a value that is not ASCII.
 
 use std::fmt::Write;
 use std::str::FromStr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use super::folding::Folding;
 use super::table::Layout;
 use super::{BadTable, Columns, Field, Filter, ID, IdType, Table};
+use crate::fold_case;
 
 /// The text repeats a column's expression for each list, so a short table can make a huge one.
 pub(super) const MAX_TEXT_BYTES: usize = 16 << 20;
+
+const SQLITE_LIST: &str = "(SELECT value FROM json_each(?))";
 
 /// A database's SQL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,8 +136,7 @@ impl Writer<'_> {
                 self.list(column, ids, Test::NotIn)?
             }
             Filter::NotIn { column, ids, any_case: true } => {
-                let ids = Vec::from_iter(ids.iter().map(|it| it.to_ascii_lowercase()));
-                self.list(column, &ids, Test::NotInAnyCase)?;
+                self.list(column, ids, Test::NotInAnyCase)?
             }
         }
         self.sql.text.push(')');
@@ -154,7 +158,12 @@ impl Writer<'_> {
             // SQLite takes a name in double quotes for a string, if no column has it.
             (None, Dialect::Sqlite) => format!("`{column}`"),
         };
-        let mut test = self.dialect.test(*id_type, kind);
+        let folds = kind == Test::NotInAnyCase && *id_type == IdType::Text;
+        let mut test = match folds {
+            true => self.dialect.test_in_any_case(),
+            false => self.dialect.test(*id_type, kind == Test::In),
+        };
+        let mut lists = folds.then(|| self.dialect.lists_in_any_case(ids)).into_iter().flatten();
         if let Some(from) = from {
             let not = if kind == Test::In { "" } else { "NOT " };
             _ = write!(self.sql.text, "{not}EXISTS (SELECT 1 FROM {from} WHERE ");
@@ -164,7 +173,7 @@ impl Writer<'_> {
         for symbol in test.chars() {
             match symbol {
                 '@' => self.sql.text.push_str(&value),
-                '?' => self.bind(*id_type, ids),
+                '?' => self.bind(lists.next().unwrap_or_else(|| self.dialect.ids(*id_type, ids))),
                 _ => self.sql.text.push(symbol),
             }
             if self.sql.text.len() > MAX_TEXT_BYTES {
@@ -174,7 +183,7 @@ impl Writer<'_> {
         Ok(())
     }
 
-    fn bind(&mut self, id_type: IdType, ids: &[String]) {
+    fn bind(&mut self, list: Parameter) {
         let Sql { text, params } = &mut self.sql;
         match self.placeholder {
             Placeholder::Numbered(first) => {
@@ -183,14 +192,7 @@ impl Writer<'_> {
             Placeholder::QuestionMark => text.push('?'),
             Placeholder::Percent => text.push_str("%s"),
         }
-        let ids = ids.iter().filter(|id| id_type.can_spell(id));
-        params.push(match self.dialect {
-            Dialect::Postgresql => Parameter::Array(ids.cloned().collect()),
-            Dialect::Sqlite => {
-                let values = Vec::from_iter(ids.flat_map(|id| in_sqlite(id_type, id)));
-                Parameter::Json(format!("[{}]", values.join(",")))
-            }
-        });
+        params.push(list);
     }
 
     /// Drivers prepare a statement that they see again, and PostgreSQL may then keep one plan for
@@ -202,19 +204,94 @@ impl Writer<'_> {
 }
 
 impl Dialect {
-    /// Whether the value `@` is among the ids `?` or, by its `kind`, whether it is not.
+    /// Whether the value `@` is among the ids `?` or, unless it `selects`, whether it is not.
     /// NULL is among none, where a plain `NOT IN` would drop its row. Every `?` is the same list.
-    fn test(self, id_type: IdType, kind: Test) -> String {
-        let selects = kind == Test::In;
-        let lowers = kind == Test::NotInAnyCase && id_type == IdType::Text;
+    fn test(self, id_type: IdType, selects: bool) -> String {
         match self {
-            Self::Postgresql if lowers => {
-                "@ IS NULL OR lower(@ COLLATE \"C\") <> ALL(CAST(? AS text[]))".into()
-            }
             Self::Postgresql => postgresql_test(id_type, selects).into(),
-            Self::Sqlite => sqlite_test(id_type, selects, lowers),
+            Self::Sqlite => sqlite_test(id_type, selects),
         }
     }
+
+    /// That list.
+    fn ids(self, id_type: IdType, ids: &[String]) -> Parameter {
+        let ids = ids.iter().filter(|id| id_type.can_spell(id));
+        match self {
+            Self::Postgresql => Parameter::Array(ids.cloned().collect()),
+            Self::Sqlite => json_list(ids.flat_map(|id| in_sqlite(id_type, id))),
+        }
+    }
+
+    /// Whether the text `@` is no spelling of a person. Few values get as far as the replacements,
+    /// which end with the NULL that lies beyond their lists.
+    fn test_in_any_case(self) -> String {
+        let [is_unlisted, is_plainly_other, start, nth, is_result] = match self {
+            Self::Postgresql => {
+                let value = "lower(@ COLLATE \"C\")";
+                let bytes = format!("convert_to({value}, 'UTF8')");
+                let list = "(CAST(? AS text[]))";
+                [
+                    format!("{value} <> ALL{list}"),
+                    format!(
+                        "{value} !~ '[^ -~]' OR btrim({bytes}, decode({list}[1], 'escape')) <> ''"
+                    ),
+                    format!("1, encode({bytes}, 'escape')"),
+                    format!("{list}[n]"),
+                    format!("= ANY{list}"),
+                ]
+            }
+            Self::Sqlite => {
+                let value = "lower(CAST(@ AS TEXT)) COLLATE BINARY";
+                [
+                    format!("{value} NOT IN {SQLITE_LIST}"),
+                    format!("{value} NOT GLOB '*[^ -~]*' OR ltrim({value}, {SQLITE_LIST}) <> ''"),
+                    format!("0, {value}"),
+                    "json_extract(?, '$[' || n || ']')".to_owned(),
+                    format!("IN {SQLITE_LIST}"),
+                ]
+            }
+        };
+        format!(
+            "@ IS NULL OR ({is_unlisted} AND ({is_plainly_other} OR NOT EXISTS (\
+             WITH RECURSIVE inforce_fold(n, v) AS (SELECT {start} UNION ALL \
+             SELECT n + 1, replace(v, {nth}, {nth}) FROM inforce_fold WHERE v IS NOT NULL) \
+             SELECT 1 FROM inforce_fold WHERE v {is_result})))"
+        )
+    }
+
+    /// The list for each `?` of that test, if the person has these `names`.
+    fn lists_in_any_case(self, names: &[String]) -> [Parameter; 5] {
+        let Folding { alphabet, replacements, results } = Folding::of(names);
+        let folded = names.iter().map(|it| fold_case(it).into_owned());
+        let mut in_ascii = Vec::from_iter(folded.filter(|it| it.is_ascii()));
+        in_ascii.dedup();
+        let lists = [
+            in_ascii,
+            vec![alphabet],
+            replacements.keys().map(char::to_string).collect(),
+            replacements.into_values().collect(),
+            results.into_iter().collect(),
+        ];
+        std::array::from_fn(|nth| match self {
+            Self::Postgresql if nth == 0 => Parameter::Array(lists[nth].clone()),
+            Self::Postgresql => Parameter::Array(lists[nth].iter().map(|it| escaped(it)).collect()),
+            Self::Sqlite => json_list(lists[nth].iter().map(|it| json_string(it))),
+        })
+    }
+}
+
+/// The bytes of `text` in PostgreSQL's format `escape`. A database that is not in UTF-8 would
+/// refuse a character that it lacks.
+fn escaped(text: &str) -> String {
+    let mut escaped = String::new();
+    for byte in text.bytes() {
+        match byte {
+            b'\\' => escaped.push_str("\\\\"),
+            1..128 => escaped.push(byte.into()),
+            _ => _ = write!(escaped, "\\{byte:03o}"),
+        }
+    }
+    escaped
 }
 
 fn postgresql_test(id_type: IdType, selects: bool) -> &'static str {
@@ -233,10 +310,8 @@ fn postgresql_test(id_type: IdType, selects: bool) -> &'static str {
 }
 
 /// Any column there can hold any kind of value, and an expression converts none before it compares.
-fn sqlite_test(id_type: IdType, selects: bool, lowers: bool) -> String {
-    const IDS: &str = "(SELECT value FROM json_each(?))";
+fn sqlite_test(id_type: IdType, selects: bool) -> String {
     let exact = match id_type {
-        IdType::Text if lowers => "lower(CAST(@ AS TEXT))",
         IdType::Text => "CAST(@ AS TEXT)",
         // The result of `CASE` has no affinity.
         IdType::Integer => "CASE typeof(@) WHEN 'blob' THEN CAST(@ AS TEXT) ELSE @ END",
@@ -246,8 +321,10 @@ fn sqlite_test(id_type: IdType, selects: bool, lowers: bool) -> String {
     };
     // JSON has no blobs, but they sort after all else, so an index finds them too.
     match selects {
-        true => format!("(@ IN {IDS} OR @ >= x'') AND {exact} COLLATE BINARY IN {IDS}"),
-        false => format!("@ IS NULL OR {exact} COLLATE BINARY NOT IN {IDS}"),
+        true => {
+            format!("(@ IN {SQLITE_LIST} OR @ >= x'') AND {exact} COLLATE BINARY IN {SQLITE_LIST}")
+        }
+        false => format!("@ IS NULL OR {exact} COLLATE BINARY NOT IN {SQLITE_LIST}"),
     }
 }
 
@@ -262,6 +339,10 @@ fn in_sqlite(id_type: IdType, id: &str) -> Vec<String> {
         values.push(id.to_owned());
     }
     values
+}
+
+fn json_list(values: impl Iterator<Item = String>) -> Parameter {
+    Parameter::Json(format!("[{}]", Vec::from_iter(values).join(",")))
 }
 
 /// A worker that reads no JSON has no library to write it either.

@@ -65,7 +65,7 @@ impl IdType {
     }
 }
 
-/// Why a filter cannot be rendered for a table. Only the last two depend on who is asking.
+/// Why a filter cannot be rendered for a table. Only the last three depend on who is asking.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages explain them")]
 pub enum BadTable {
@@ -82,6 +82,11 @@ pub enum BadTable {
          or give the column the type `text` if that is what it is"
     )]
     Inexact(String),
+    #[error(
+        "Cerbos's form cannot ignore case, and {0:?} may block this user under any spelling of \
+         the name: render SQL instead"
+    )]
+    AnyCase(String),
     #[error("the SQL would take over {} MiB: shorten the table's expressions", MAX_TEXT_BYTES >> 20)]
     TooLong,
 }

@@ -86,8 +86,10 @@ pub(super) async fn run(command: Command, output: Output) -> Result<()> {
             };
             let client = flags.connection.client()?;
             let reply: Users = client.ask_store(&store, "list-users", &request).await?;
-            let [users, excluded] = [&reply.users, &reply.excluded_users]
-                .map(|users| users.iter().map(|user| harmless(&user.to_string())));
+            let [users, excluded, people] =
+                [&reply.users, &reply.excluded_users, &reply.excluded_in_any_case]
+                    .map(|users| users.iter().map(|user| harmless(&user.to_string())));
+            let excluded = excluded.chain(people.map(|user| format!("{user} in any case")));
             output.show(&reply, lines(users.chain(excluded.map(|user| format!("but not {user}")))))
         }
     }

@@ -152,7 +152,14 @@ fn a_tombstone_among_many_groups_blocks_only_whom_it_blocked_and_is_never_shown_
     let scope = Scope { given: Some(&given), ..Scope::new("s") };
     let mut lister = pin.lister(scope, &|| false).unwrap();
     let visitors = lister.users(UserKind { kind: "user", relation: None }, "visitor", "doc:1");
-    assert_eq!(visitors, Ok(UserIds { allowed: vec!["*".into()], excluded: vec!["ana".into()] }));
+    assert_eq!(
+        visitors,
+        Ok(UserIds {
+            allowed: vec!["*".into()],
+            excluded: vec!["ana".into()],
+            ..UserIds::default()
+        })
+    );
     assert_eq!(lister.named(Object::parse("doc:1").unwrap(), "visitor").unwrap(), ["user:*"]);
 }
 

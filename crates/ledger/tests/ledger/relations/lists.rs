@@ -57,7 +57,10 @@ fn a_wildcard_hides_nobody_and_names_its_exceptions() {
     let users = list(&node, usize::MAX, |it| it.users(USERS, "first", "patient:2")).unwrap();
     assert_eq!((users.allowed.len(), users.excluded.len()), (19_999, 0));
     let users = list(&node, usize::MAX, |it| it.users(USERS, "open", "patient:2")).unwrap();
-    assert_eq!(users, UserIds { allowed: vec!["*".into()], excluded: vec!["2".into()] });
+    assert_eq!(
+        users,
+        UserIds { allowed: vec!["*".into()], excluded: vec!["2".into()], ..UserIds::default() }
+    );
 }
 
 #[test]

@@ -83,11 +83,12 @@ pub(super) async fn list_users(call: Call) -> Reply<Users> {
     call.list(asked.scope(), move |lister| {
         let ListUsers { user_filters: [filter], relation, object, .. } = asked;
         let wanted = UserKind { kind: &filter.kind, relation: filter.relation.as_deref() };
-        let UserIds { allowed, excluded } =
+        let UserIds { allowed, excluded, excluded_in_any_case } =
             lister.users(wanted, &relation, &object.to_string()).map_err(failure)?;
-        let [users, excluded_users] =
-            [allowed, excluded].map(|ids| ids.into_iter().map(|id| filter.user(id)).collect());
-        Ok(Users { users, excluded_users })
+        let [users, excluded_users, excluded_in_any_case] =
+            [allowed, excluded, excluded_in_any_case]
+                .map(|ids| ids.into_iter().map(|id| filter.user(id)).collect());
+        Ok(Users { users, excluded_users, excluded_in_any_case })
     })
     .await
 }

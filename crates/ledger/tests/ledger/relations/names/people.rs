@@ -84,8 +84,7 @@ fn a_filter_excludes_the_rows_that_block_a_spelling_which_no_fact_mentions() {
 }
 
 #[test]
-#[should_panic(expected = "the filter selects a row that blocks her")]
-fn known_issue_a_filter_misses_mixed_case_beyond_ascii() {
+fn a_filter_excludes_mixed_case_beyond_ascii() {
     let mut node = with_charts();
     add_people(&mut node, &["Иван".to_owned()]);
     node.write(["user:* open chart:17"]).unwrap();
@@ -131,6 +130,7 @@ fn a_list_excludes_the_providers_spelling_and_the_folded_one() {
     let ids =
         pin.lister(Scope::new("s"), &|| false).unwrap().users(users, "reader", "chart:17").unwrap();
     assert_eq!(ids.excluded, ["ZOË.BO", "Zoë.Bo", "zoë.bo"]);
+    assert_eq!(ids.excluded_in_any_case, ["zoë.bo"]);
 }
 
 #[test]
