@@ -48,7 +48,6 @@ The oracle now demands that each harm spoils the verdict, and that each spoilt v
 ## What is missed
 
 - A role that loses an action, and a revoked ward of over about 5,000 charts whose subject keeps other grants, are still unchecked.
-- A permission that the model only ever subtracts looks like a mere block, so deleting it is `verified` although `now_allowed` reports it.
 - The safeguard refuses an unbinding if the model lets groups be blocked, even when none is.
 - OpenFGA's API has no field for a verdict.
 

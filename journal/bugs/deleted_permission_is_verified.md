@@ -1,13 +1,19 @@
-# Deleting a permission that the model only subtracts is verified
+# Deleting a permission that the model only subtracts was verified
 
-State: open.
+State: mended.
 
-**How it shows.** Our own review of the verdicts found that such a deletion is `verified`, although somebody gets in by it. With `signer: treats but not author`, deleting Ana's `author` lets her sign. The receipt does list that in `now_allowed`.
+**How it showed.** Our own review of the verdicts found that such a deletion was `verified`, although somebody got in by it. With `signer: treats but not author`, deleting Ana's `author` lets her sign. The receipt did list that in `now_allowed`.
 
-**Cause.** The receipt takes `author` for a mere block, whose deletion is meant to let its user in.
+**Cause.** The receipt took every relation that is only subtracted for a mere block, whose deletion is meant to let its user in.
 
-**Why no receipt can tell.** Rename `author` to `blocked`, and `signer` to `reader`. The model, the tuples and the request are then those of an ordinary unblocking, which must raise no alarm. The two cases differ only in their names, and in the checks that applications make, which no node sees. So any rule gives both the same verdict, unless it guesses from a name.
+**Fix.** The default is turned round: a deletion that lets somebody in is `unverified`, unless it says that it unblocks. Rename `author` to `blocked`, and the model, the tuples and the request are those of an ordinary unblocking, so only the relation's name can say that. Five whole names do. A name can thus spare an alarm, and any other errs towards one.
 
-**What would mend it.** Either every unblocking that lets somebody in becomes `unverified`, which fails each script that lifts a block, or a store must declare which relations are blocks. Neither was built. A model can already say that `author` is a permission, by giving it a use such as `editor: author`. Its deletion is then `unverified` if it lets anybody in.
+| option | why not |
+| --- | --- |
+| Make every unblocking `unverified`. | An ordinary change must raise no alarm, and every script that lifts a block would fail. |
+| Have a store declare its blocks. | The same, until each store had done so. It also takes a new change in the log, in exports and in every SDK. |
+| Match parts of a name. | `can_view_blocked` is a permission. |
 
-**Tests.** The ledger's `known_issue_deleting_a_permission_that_the_model_only_subtracts_is_verified` and `deleting_a_subtracted_relation_that_also_gives_a_permission_is_unverified`.
+**Tests.** The ledger's `deleting_a_permission_that_the_model_only_subtracts_is_unverified` and `deleting_a_subtracted_relation_that_also_gives_a_permission_is_unverified`. The oracle no longer excuses a `reader` whom `auditor` subtracts.
+
+**Cost.** Lifting a block whose relation has another name is `unverified` if somebody gets in. With `--lift-lockout` the command still exits with 0.

@@ -48,9 +48,8 @@ impl Scene<'_> {
         let before = &self.before.world;
         let gives = |change: &Change| match *change {
             Change::Leave(link) => link.above == Entity::Deactivated.plain(),
-            // Nothing in a model says that a `reader` whom `auditor` subtracts is more than a block.
             Change::DeleteTuple(store, tuple) => {
-                matches!(tuple.relation, Relation::Blocked | Relation::Reader)
+                tuple.relation == Relation::Blocked
                     && before.stores[&store].can_deny(tuple)
             }
             Change::BindGroups { is_bound, .. } => is_bound,

@@ -29,6 +29,10 @@ pub(super) const NAMING: [Relation; 2] = [Relation::Objects, Relation::Shares];
 /// The reads for telling whether a removal that could not be checked can have lifted a block.
 const BLOCK_STEPS: usize = 1_000;
 
+/// The relations whose deletion says in so many words that it unblocks. Nothing else tells a block
+/// from a permission that the model only subtracts, as `author` in `treats but not author`.
+const BLOCKS: [&str; 5] = ["banned", "barred", "blocked", "denied", "excluded"];
+
 /// One model of a store, and how a check asks for it.
 struct Venue<'a> {
     store: &'a Store,
@@ -176,6 +180,7 @@ impl Judge<'_> {
             written: is_written.then_some(tuple.to),
             is_only_subtracted,
             is_mere_block: is_only_subtracted
+                && BLOCKS.contains(&spelled.relation)
                 && !readers.give_more
                 && readers.link_targets.is_empty(),
             goes_on,

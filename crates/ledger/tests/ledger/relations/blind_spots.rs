@@ -256,8 +256,7 @@ fn a_permission_that_the_newest_model_subtracts_must_be_gone_under_older_ones_to
 
 /// Applications check `author` for edits, and the model has it only to keep authors from signing.
 #[test]
-#[should_panic(expected = "verified, although it let her sign")]
-fn known_issue_deleting_a_permission_that_the_model_only_subtracts_is_verified() {
+fn deleting_a_permission_that_the_model_only_subtracts_is_unverified() {
     let tuples = ["user:ana treats chart:1", "user:ana author chart:1"];
     let mut node = clinic(&["chart#signer: treats but author"], &tuples);
     let passes = is_verified(&mut node, change("delete_tuple", tuples[1]));
