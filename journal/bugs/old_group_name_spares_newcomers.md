@@ -1,15 +1,17 @@
-# Rows that have a renamed group's old name may not block its new members
+# Rows that have a renamed group's old name did not block its new members
 
-State: open.
+State: mended.
 
-**How it shows.** [The fix of renames](rename_lifts_block_on_rows.md) listed it as a cost. A row blocks `group:agency#member`, the provider renames the agency, and somebody joins it. She can read the row.
+**How it showed.** [The fix of renames](rename_lifts_block_on_rows.md) listed it as a cost. A row blocks `group:agency#member`, the provider renames the agency, and somebody joins it. She can read the row.
 
 **Cause.** Only those who were members at the rename got tombstones under the old name.
 
-**Fix, in part.** The renamed group itself now keeps a tombstone of being in the old name, which blocks all its members and grants them nothing. Later renames move that along.
+**Fix.** The renamed group itself now keeps a tombstone of being in the old name, which blocks all its members and grants them nothing. Later renames move that along.
 
-**What remains.** A model in which no group can be a member of a group does not read that tombstone. Each join would have to write one for every name that the group has had, with nothing to say when the rows have caught up. Admit `group#member` in the bound relation, or update the rows.
+A model in which no group can be a member of a group does not read that tombstone. It is written all the same, as the record of the old name, and exports carry it. Each `join`, whoever sends it, then gives its user a tombstone under every such name. Deleting the record says that the rows have caught up.
 
-**Test.** `a_row_that_blocks_a_groups_old_name_blocks_its_new_members` and `known_issue_an_old_name_blocks_no_new_member_if_groups_cannot_nest`, in the state.
+Having checks follow the record would have changed the evaluator, plans, lists and holds. Refusing such a rename would stop the provider, and suspending the group would lock out a whole ward.
 
-**Cost.** A block on the old name's next holder reaches the renamed group too, until an administrator deletes the tombstone.
+**Test.** `a_row_that_blocks_a_groups_old_name_blocks_its_new_members`, `an_old_name_blocks_new_members_even_if_groups_cannot_nest` and the two after it, in the state.
+
+**Cost.** A block on the old name's next holder reaches the renamed group too, until an administrator deletes the tombstone. So that no `join` is unbounded, the newcomer to a group with over 16 old names is suspended instead. A store that still has release 0.1's own copy of the memberships may lack the index that finds the record, and must be bound again.

@@ -10,4 +10,4 @@ State: mended.
 
 **Test.** `a_rename_lifts_no_block_that_a_row_has`, in the state.
 
-**Cost.** In such a cluster every renamed user is locked out until an administrator resumes her. [Whoever joins the renamed group later](old_group_name_spares_newcomers.md) is not always blocked.
+**Cost.** In such a cluster every renamed user is locked out until an administrator resumes her. [Whoever joins the renamed group later](old_group_name_spares_newcomers.md) needed a fix of its own.

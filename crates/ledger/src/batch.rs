@@ -35,7 +35,7 @@ use crate::safeguards::{Kept, kept_locked_out};
 use crate::stage::Touch;
 use crate::stores::Stores;
 use crate::suspensions::{self, covered};
-use crate::{Effects, Fact};
+use crate::{Edition, Effects, Fact};
 
 /// Stands for the change of a step that no change asked for, and that no receipt tells of.
 const UNASKED: u32 = u32::MAX;
@@ -85,6 +85,7 @@ pub(crate) struct Batch<'a> {
     /// How many changes have been pushed.
     changes: u32,
     pub(crate) mode: Mode,
+    pub(crate) edition: Edition,
 }
 
 /// What a batch is for.
@@ -170,6 +171,7 @@ impl<'a> Batch<'a> {
             offboarded: Vec::new(),
             changes: 0,
             mode: Mode::Apply,
+            edition: Edition::CURRENT,
         }
     }
 
@@ -201,6 +203,7 @@ impl<'a> Batch<'a> {
         }
         // These come before the first of `ops`, any of which may undo them.
         self.stores.owed_to_joins(self.view, ops).into_iter().for_each(|tuple| self.add(tuple));
+        self.block_newcomers(ops);
         self.steps.iter_mut().for_each(|step| step.change = UNASKED);
         let mut kept = kept.into_iter().peekable();
         self.steps.reserve(ops.len() * (1 + self.stores.copies.len()));

@@ -277,6 +277,7 @@ impl Ledger {
         };
         let mut stores = self.stores.clone();
         let mut batch = Batch::new(self.index.view(), &mut self.names, &mut stores);
+        batch.edition = self.edition;
         let reverse = || self.reverse.pin();
         match (&request.changes[..], findings) {
             ([op], _) if op.stands_alone() => {

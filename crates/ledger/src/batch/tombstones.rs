@@ -6,12 +6,13 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use inforce_api::FactKind;
-use inforce_index::{Edge, Id, Relation};
+use inforce_index::{Edge, Id, Relation, Space};
 
-use super::{Batch, Step};
+use super::{Batch, PRESENT, Step};
 use crate::effects::Implication;
-use crate::{Effects, Op};
+use crate::{Edition, Effects, Op};
 
 impl Batch<'_> {
     /// Takes away all that `edge` gives, and nothing that it denies.
@@ -34,6 +35,45 @@ impl Batch<'_> {
                 && let Some(home) = self.stores.home(self.view, tuple)
             {
                 self.let_deny(home.label);
+            }
+        }
+    }
+
+    /// Gives each user whom `ops` add to a group a tombstone under each of its former names, if some
+    /// store [needs that](crate::stores::Stores::misses_former_names).
+    pub(super) fn block_newcomers(&mut self, ops: &[Op<'_>]) {
+        if self.edition < Edition::Third || !ops.iter().any(|it| matches!(it, Op::Join { .. })) {
+            return;
+        }
+        let view = self.view;
+        for copy in Vec::from_iter(self.stores.missing_former_names().cloned()) {
+            let mut groups = HashMap::default();
+            for op in ops {
+                let Op::Join { subject, group } = *op else { continue };
+                let look_up = || {
+                    let id = view.id(Space::Subject, group)?;
+                    let former = copy.former_names(view, id);
+                    former.as_ref().is_none_or(|it| !it.is_empty()).then_some((id, former))
+                };
+                let Some((id, former)) = groups.entry(group).or_insert_with(look_up) else {
+                    continue;
+                };
+                let member = self.built_id(Space::Subject, subject);
+                let membership = Edge::link(Relation::Groups, member, *id);
+                let tuple = copy.tuple(membership, [subject, group]);
+                let is_new =
+                    |it: &Edge| it.relation == Relation::Objects && !view.contains(membership);
+                match (tuple.filter(is_new), &*former) {
+                    (None, _) => {}
+                    (Some(_), None) => self.suspension(subject, PRESENT),
+                    (Some(tuple), Some(former)) => {
+                        let owed = former.iter().map(|&action| Edge { action, ..tuple });
+                        for tuple in owed.filter(|&it| !view.contains(it)) {
+                            self.add(tuple);
+                            self.offboard(tuple);
+                        }
+                    }
+                }
             }
         }
     }

@@ -144,7 +144,10 @@ impl Pin {
         let condition = tuple.condition.as_ref().map(|it| (&*it.name, &*it.context));
         match store.models.iter().position(|it| it.admits(view, label, condition) == Ok(true)) {
             Some(nth) => tuple.write((nth > 0).then(|| store.models[nth].id())),
-            None => tuple.write(None).filter(|_| tuple.can_deny),
+            None => tuple.write(None).filter(|_| {
+                tuple.can_deny
+                    || (self.stores.is_bound(label) && self.stores.misses_former_names(store))
+            }),
         }
     }
 }

@@ -17,7 +17,7 @@ use super::{
     condition_bytes,
 };
 use crate::objection::unless;
-use crate::{Hazard, Ledger, Op, TupleKey};
+use crate::{Edition, Hazard, Ledger, Op, TupleKey};
 
 /// Checks the names of a model's types, and the CEL of its conditions. The latter is too slow for the
 /// log, and depends on libraries that differ between releases, so whoever proposes a model calls this first.
@@ -51,7 +51,11 @@ impl Ledger {
                 bytes += condition.map_or(0, |(_, context)| condition_bytes(context));
                 unless(bytes > MAX_CONDITION_BYTES, Hazard::TooManyConditions)?;
                 self.may_touch(op, has_joins)?;
-                let label = self.admits(tuple, model, condition, &mut labels)?;
+                let label =
+                    self.admits(tuple, model, condition, &mut labels).or_else(|hazard| {
+                        let is_bare = tombstone && condition.is_none();
+                        self.label_of_former_name(tuple).filter(|_| is_bare).ok_or(hazard)
+                    })?;
                 unless(self.stores.labels[&label.0].is_supplied, Hazard::Supplied)?;
                 unless(!tombstone && tuple.parse().is_err(), Hazard::MalformedTuple)?;
                 // No read shows a tombstone, so it is no duplicate.
@@ -224,6 +228,14 @@ impl Ledger {
         } else {
             Err(Hazard::UnknownRelation)
         }
+    }
+
+    /// The label of a tombstone that says what a group was called. No model need admit that.
+    fn label_of_former_name(&self, key: TupleKey<'_>) -> Option<Id> {
+        let tuple = key.parse_stored().ok().filter(|_| self.edition() >= Edition::Third)?;
+        let label = self.stores.home(self.index.view(), key)?.label;
+        let is_needed = self.stores.missing_former_names().any(|it| it.labels[1] == label.0);
+        (is_needed && tuple.user.object != tuple.object).then_some(label)
     }
 
     /// Whether `op` would create something under an id that is in use.

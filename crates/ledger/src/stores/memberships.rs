@@ -140,7 +140,11 @@ impl MembershipCopy {
     }
 
     /// The tuple for a `membership` whose member and group have these names.
-    fn tuple(&self, Edge { from: member, to: group, .. }: Edge, names: [&str; 2]) -> Option<Edge> {
+    pub(crate) fn tuple(
+        &self,
+        Edge { from: member, to: group, .. }: Edge,
+        names: [&str; 2],
+    ) -> Option<Edge> {
         let typed = |name| TypedId::of_subject(name).filter(|it| it.id != "*");
         match names.map(|name| typed(name).map(|it| it.kind)) {
             [Some("user"), Some("group")] => Some(self.edge(Relation::Objects, member, group)),

@@ -49,8 +49,7 @@ impl Scene<'_> {
         let gives = |change: &Change| match *change {
             Change::Leave(link) => link.above == Entity::Deactivated.plain(),
             Change::DeleteTuple(store, tuple) => {
-                tuple.relation == Relation::Blocked
-                    && before.stores[&store].can_deny(tuple)
+                tuple.relation == Relation::Blocked && before.stores[&store].can_deny(tuple)
             }
             Change::BindGroups { is_bound, .. } => is_bound,
             Change::Revoke(_)

@@ -46,7 +46,7 @@ impl Ledger {
     }
 
     /// The tombstones by which the rows that block the group `old` block whoever is in `new`, now or
-    /// later. There are some only where a model lets groups contain groups.
+    /// later.
     pub fn tombstones_for_renaming(&self, old: &str, new: &str) -> Vec<StoredTuple> {
         let nesting = |label: u32| {
             let store = self.stores.readers(Id(label)).next()?;
@@ -66,8 +66,9 @@ impl Ledger {
             })
         };
         let copies = self.stores.copies.values().filter(|it| !it.is_ending());
-        let labels = copies.map(|it| it.labels[1]);
-        labels.filter(|it| self.stores.labels[it].may_block_rows).filter_map(nesting).collect()
+        let copies =
+            copies.filter(|it| it.labels.iter().any(|id| self.stores.labels[id].may_block_rows));
+        copies.filter_map(|it| nesting(it.labels[1])).collect()
     }
 
     /// Whether a block may reach the members of `group` through their tuples of `label`, which can deny.

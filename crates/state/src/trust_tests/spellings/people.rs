@@ -1,5 +1,7 @@
 //! Tests that whatever denies a provider's user reaches every spelling, and that nothing grants more.
 
+mod old_names;
+
 use inforce_api::{Change, Given, Receipt, Verdict, WriteVerdict};
 use inforce_index::relate::Scope;
 use inforce_ledger::{Request, UserKind};
@@ -518,50 +520,6 @@ fn a_removal_from_a_group_in_a_team_leaves_a_tombstone_only_if_the_team_is_block
         node.given([write("group:nurses#member", "blocked", "chart:17")]);
         assert_eq!(node.reads("ana"), !is_blocked);
     }
-}
-
-/// Whether a row that blocks the agency lets in somebody who joins it after two renames.
-fn a_newcomer_escapes_the_old_name(mut node: Node) -> bool {
-    let [ana, bo] = ["ana", "bo"].map(|it| node.hire(json!({"userName": it})));
-    let agency = group("agency", &ana);
-    node.given([json!({"op": "supply", "store": "s", "relation": "chart#blocked"})]);
-    let members = json!([{"value": id_of(&bo).to_string()}]);
-    for operation in [
-        agency.clone(),
-        revision_of_group(&agency, json!({"displayName": "firm"})),
-        revision_of_group(&agency, json!({"displayName": "company"})),
-        revision_of_group(&agency, json!({"displayName": "company", "members": members})),
-    ] {
-        assert!(node.provision(&operation));
-    }
-    node.given([write("group:agency#member", "open", "chart:18")]);
-    let links =
-        json!({"links": {"chart:17#blocked": ["group:agency#member"], "chart:18#blocked": []}});
-    let given: Given = links.to_string().parse().unwrap();
-    let scope = Scope { given: Some(&given), ..Scope::new("s") };
-    let reads = |chart| {
-        let question = Tuple::parse("user:bo", "reader", chart).unwrap();
-        node.state.ledger.pin().relates(scope, question, &mut ()).unwrap()
-    };
-    assert!(!reads("chart:18"), "the old name grants nothing");
-    reads("chart:17")
-}
-
-#[test]
-fn a_row_that_blocks_a_groups_old_name_blocks_its_new_members() {
-    assert!(!a_newcomer_escapes_the_old_name(Node::with_charts()));
-}
-
-#[test]
-#[should_panic(expected = "the row lets the newcomer in")]
-fn known_issue_an_old_name_blocks_no_new_member_if_groups_cannot_nest() {
-    let [store, mut model, binding, open] = charts();
-    let member = &mut model["definition"]["type_definitions"][1]["metadata"]["relations"]["member"];
-    member["directly_related_user_types"] = json!([{"type": "user"}]);
-    let mut node = Node::new();
-    [store, model, binding, open].into_iter().for_each(|it| node.given([it]));
-    node.sweep();
-    assert!(!a_newcomer_escapes_the_old_name(node), "the row lets the newcomer in");
 }
 
 #[test]

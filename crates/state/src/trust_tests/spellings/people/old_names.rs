@@ -1,0 +1,106 @@
+//! Tests what becomes of the names that a provider's users and groups have given up.
+
+use super::*;
+
+/// Whether a row that blocks the agency lets in somebody who joins it after two renames.
+fn a_newcomer_escapes_the_old_name(mut node: Node) -> bool {
+    let [ana, bo] = ["ana", "bo"].map(|it| node.hire(json!({"userName": it})));
+    let agency = group("agency", &ana);
+    node.given([json!({"op": "supply", "store": "s", "relation": "chart#blocked"})]);
+    let members = json!([{"value": id_of(&bo).to_string()}]);
+    for operation in [
+        agency.clone(),
+        revision_of_group(&agency, json!({"displayName": "firm"})),
+        revision_of_group(&agency, json!({"displayName": "company"})),
+        revision_of_group(&agency, json!({"displayName": "company", "members": members})),
+    ] {
+        assert!(node.provision(&operation));
+    }
+    node.given([write("group:agency#member", "open", "chart:18")]);
+    let links =
+        json!({"links": {"chart:17#blocked": ["group:agency#member"], "chart:18#blocked": []}});
+    let given: Given = links.to_string().parse().unwrap();
+    let scope = Scope { given: Some(&given), ..Scope::new("s") };
+    let reads = |chart| {
+        let question = Tuple::parse("user:bo", "reader", chart).unwrap();
+        node.state.ledger.pin().relates(scope, question, &mut ()).unwrap()
+    };
+    assert!(!reads("chart:18"), "the old name grants nothing");
+    reads("chart:17")
+}
+
+#[test]
+fn a_row_that_blocks_a_groups_old_name_blocks_its_new_members() {
+    assert!(!a_newcomer_escapes_the_old_name(Node::with_charts()));
+}
+
+fn with_flat_groups() -> Node {
+    let [store, mut model, binding, open] = charts();
+    let member = &mut model["definition"]["type_definitions"][1]["metadata"]["relations"]["member"];
+    member["directly_related_user_types"] = json!([{"type": "user"}]);
+    let mut node = Node::new();
+    [store, model, binding, open].into_iter().for_each(|it| node.given([it]));
+    node.sweep();
+    node
+}
+
+#[test]
+fn an_old_name_blocks_new_members_even_if_groups_cannot_nest() {
+    assert!(!a_newcomer_escapes_the_old_name(with_flat_groups()), "the row lets the newcomer in");
+}
+
+/// The agency is `group/0` at first, and counts up with each of its `renames`.
+fn with_a_flat_group_renamed(renames: usize) -> Node {
+    let mut node = with_flat_groups();
+    node.given([json!({"op": "supply", "store": "s", "relation": "chart#blocked"})]);
+    let agency = group("0", &node.hire(json!({"userName": "ana"})));
+    assert!(node.provision(&agency));
+    for nth in 1..=renames {
+        assert!(
+            node.provision(&revision_of_group(&agency, json!({"displayName": nth.to_string()})))
+        );
+    }
+    node
+}
+
+fn reads_row_that_blocks(node: &Node, user: &str, group: &str) -> bool {
+    let links = json!({"links": {"chart:17#blocked": [format!("group:{group}#member")]}});
+    let given: Given = links.to_string().parse().unwrap();
+    let scope = Scope { given: Some(&given), ..Scope::new("s") };
+    let question = Tuple::parse(user, "reader", "chart:17").unwrap();
+    node.state.ledger.pin().relates(scope, question, &mut ()).unwrap()
+}
+
+#[test]
+fn it_blocks_whom_an_administrator_adds_also_in_a_copy_until_its_tombstone_is_deleted() {
+    let mut node = with_a_flat_group_renamed(2);
+    node.restart();
+    let pin = node.state.ledger.pin();
+    let mut copy = Node::new();
+    for line in Vec::<Change>::from_iter(pin.copy_of_store(pin.store("s").unwrap())) {
+        copy.given([json!(line)]);
+        copy.sweep();
+    }
+    for node in [&mut node, &mut copy] {
+        assert!(node.is_verified(join("bo", "group/2")));
+        node.given([join("bo", "group/2")]);
+        let reads = ["0", "1", "2", "3"].map(|it| reads_row_that_blocks(node, "user:bo", it));
+        assert_eq!(reads, [false, false, false, true]);
+        node.given([delete("group:2#member", "member", "group:0")]);
+        node.given([join("cy", "group/2")]);
+        assert_eq!(["0", "1"].map(|it| reads_row_that_blocks(node, "user:cy", it)), [true, false]);
+    }
+}
+
+#[test]
+fn whoever_joins_a_flat_group_with_too_many_old_names_is_suspended() {
+    for (renames, is_suspended) in [(16, false), (17, true)] {
+        let mut node = with_a_flat_group_renamed(renames);
+        node.given([join("bo", &format!("group/{renames}"))]);
+        assert!(!reads_row_that_blocks(&node, "user:bo", "0"));
+        assert_eq!(
+            ["ana", "bo"].map(|it| node.state.ledger.is_suspended(it)),
+            [false, is_suspended]
+        );
+    }
+}
