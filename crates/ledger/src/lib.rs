@@ -63,7 +63,7 @@ pub use limits::parents::AncestryError;
 pub use limits::usersets::{LineageError, may_move_many};
 pub use objection::{Hazard, Objection};
 pub use pin::{PendingPin, Pin};
-pub use receipt::Baseline;
+pub use receipt::{Baseline, Register};
 pub use request::{BadRequest, Heading, Op, Precondition, Request, Triple, TupleKey};
 pub use size::{Growth, deactivation_bytes};
 pub use snapshot::Snapshot;

@@ -15,7 +15,7 @@ use super::command::{Command, Edition, FirstSent, Write};
 use super::repeats::Keyless;
 use super::second_edition::spoils_plans;
 use super::stage::Verdict;
-use super::{At, Consequences, State};
+use super::{At, Consequences, State, register};
 
 /// What the leader's search for a write has come to.
 type Found<'a> = (&'a Verdict, &'a Findings);
@@ -338,8 +338,6 @@ impl State {
         };
         // A repeat, or a request whose precondition fails, has no receipt of its own to pay for.
         let begin_receipt = |ledger: &Ledger| {
-            let is_person =
-                |it: &str| self.directory.has_user(it) || self.administrators.contains(it);
             let changes = &request.changes;
             if !shows_receipt(&self.administrators, ledger, request) {
                 return;
@@ -349,8 +347,8 @@ impl State {
                 return receipts.note_plain(position);
             }
             let owned = || self.administrators.rights(request.actor)?.confinement();
-            let baseline =
-                || ledger.baseline(changes).with_people(changes, is_person).confined_to(owned());
+            let names = || register::of(&self.directory, &self.administrators);
+            let baseline = || ledger.baseline(changes).with_register(names()).confined_to(owned());
             receipts.iter().for_each(|it| it.begin(position, unix_ms, encoded, changes, &baseline));
         };
         let findings = search.map(|(_, findings)| findings);
@@ -419,7 +417,7 @@ impl State {
         let owned = self.administrators.rights(actor).and_then(|it| it.confinement());
         self.ledger
             .baseline(changes)
-            .with_people(changes, |it| self.is_person(it))
+            .with_register(register::of(&self.directory, &self.administrators))
             .confined_to(owned)
     }
 

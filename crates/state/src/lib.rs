@@ -17,6 +17,7 @@ pub mod mode;
 mod old_leavers;
 mod people;
 pub mod provision;
+mod register;
 mod repeats;
 mod scopes;
 mod second_edition;

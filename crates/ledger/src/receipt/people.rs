@@ -25,7 +25,7 @@ struct Census<'a> {
 
 /// Settles each suspension that was followed down to people, and to nothing but people.
 pub(super) fn count_people(evidence: &Evidence<'_>, claims: &mut [Claim], receipt: &mut Receipt) {
-    let Evidence { states: states @ [_, state], people: known, .. } = *evidence;
+    let states @ [_, state] = evidence.states;
     states.iter().for_each(|it| it.allow_steps(STEPS + STEPS_PER_CHANGE * claims.len()));
     let mut census = Census { state, seen: HashSet::default(), people: 0, has_met_team: false };
     let mut reached_somebody = HashSet::default();
@@ -35,20 +35,22 @@ pub(super) fn count_people(evidence: &Evidence<'_>, claims: &mut [Claim], receip
         // If the request has resumed it, one under the subject's other name does not make up for it.
         let is_suspended = state.contains(suspension);
         let has_members = state.edges(Relation::Members, subject).next().is_some();
-        let is_known = || !known.is_empty() && known.contains(&state.name(Space::Subject, subject));
+        let name = state.name(Space::Subject, subject);
         let holds_anything = || {
             state.holds_more_than_blocks(subject)
                 || state.other_spellings(subject).any(|it| state.holds_more_than_blocks(it))
         };
         let has_held = || {
-            let name = state.name(Space::Subject, subject);
             // A typed spelling would count its person twice, and a group that is empty is nobody.
             also_covered(&name).is_none()
                 && !name.starts_with("group/")
                 && evidence.was_holder(&name)
         };
-        let is_person =
-            || (holds_anything() || is_known() || has_held()) && !is_team(state, subject);
+        let is_person = || {
+            (holds_anything() || evidence.is_registered(&name) || has_held())
+                && !evidence.is_abandoned(&name)
+                && !is_team(state, subject)
+        };
         let is_somebody = has_members || is_person();
         let is_complete = match is_suspended && is_somebody {
             true => census.count_under(subject),
@@ -84,7 +86,7 @@ pub(super) fn loser<'a>(op: &Op<'a>) -> Option<&'a str> {
 /// Reports each `revoke_all` of a name that never held anything, and each other removal that found nothing
 /// under a renamed user's old name.
 pub(super) fn find_nobodies(evidence: &Evidence<'_>, ops: &[Op<'_>], receipt: &mut Receipt) {
-    let Evidence { states: [before, _], people: known, .. } = *evidence;
+    let [before, _] = evidence.states;
     before.allow_steps(STEPS + super::STEPS_PER_CHANGE * ops.len());
     let view = before.before;
     // A tombstone shows that the name was somebody's.
@@ -96,7 +98,7 @@ pub(super) fn find_nobodies(evidence: &Evidence<'_>, ops: &[Op<'_>], receipt: &m
         let ids = || covered(name).filter_map(|it| view.id(Space::Subject, &it));
         match op {
             Op::Suspend { .. } => false,
-            _ if covered(name).any(|it| known.contains(&*it)) => false,
+            _ if covered(name).any(|it| evidence.is_registered(&it)) => false,
             Op::RevokeAll { .. } if evidence.was_holder(name) => false,
             Op::RevokeAll { .. } => !ids().any(is_held),
             _ => ids().any(|it| is_vacated(view, it)) && ids().all(|it| !is_held(it)),

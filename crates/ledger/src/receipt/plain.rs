@@ -7,6 +7,7 @@ use inforce_index::{Edge, Id, Relation, Space, View};
 use inforce_model::spellings;
 
 use super::overlay::Overlay;
+use super::strangers::may_be_given_up;
 use crate::case::people::{others_called, others_of};
 use crate::queries::upward;
 use crate::reads::edge_of;
@@ -66,6 +67,7 @@ impl Ledger {
                 && holders.len() * roles.len() * resources.len() <= MAX_PROBES
                 && !holders.iter().any(holds_another)
                 && others_of(view, edge.from).is_empty()
+                && !may_be_given_up(view, &self.former, grant.subject)
                 && !is_respelled(Space::Subject, grant.subject)
                 && !is_respelled(Space::Resource, grant.resource),
         )

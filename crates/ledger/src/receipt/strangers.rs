@@ -1,19 +1,19 @@
 //! Finds the removals, lock-outs and blocks whose names nothing shows to be anybody's or anything's.
 //!
 //! That takes no guess at what was meant. A block, a suspension or a deactivation shows nothing, since
-//! a mistake or a rename leaves those under a name that is nobody's. Nor does the past of a name that the
-//! provider has given up.
+//! a mistake or a rename leaves those under a name that is nobody's. Nor does anything that a name holds or has
+//! held, once the provider has given it up: an application that has not heard may go on writing to it.
 
 use std::borrow::Cow;
 use std::iter::successors;
 
-use foldhash::{HashMap, HashSet};
-use inforce_api::{DEACTIVATED, Receipt};
-use inforce_index::{Edge, Id, Relation, Space};
+use foldhash::HashMap;
+use inforce_api::{ADOPTABLE, DEACTIVATED, Receipt};
+use inforce_index::{Edge, Id, Relation, Space, View};
 use inforce_model::{User, spellings};
 
 use super::overlay::Overlay;
-use super::{STEPS, STEPS_PER_CHANGE};
+use super::{Register, STEPS, STEPS_PER_CHANGE};
 use crate::case::people::{is_person, others_called};
 use crate::former::{FormerNames, Past};
 use crate::{Op, TupleKey};
@@ -22,8 +22,7 @@ use crate::{Op, TupleKey};
 pub(super) struct Evidence<'a> {
     /// Before the request, and after it.
     pub(super) states: [&'a Overlay<'a>; 2],
-    /// These are people whatever they hold.
-    pub(super) people: &'a HashSet<String>,
+    pub(super) register: Option<&'a dyn Register>,
     pub(super) former: &'a FormerNames,
 }
 
@@ -59,23 +58,27 @@ impl Evidence<'_> {
                 !self.states[1].is_block(tuple)
                     || (self.is_user(tuple) && !self.is_on_abandoned(tuple))
             }
+            Op::DeleteTuple { tuple, .. } if has_changed() || self.stood(tuple).is_some() => {
+                !self.takes_from_abandoned(tuple)
+            }
             Op::DeleteTuple { tuple, .. } => {
-                has_changed()
-                    || self.stood(tuple)
-                    || ((self.is_user(tuple) || self.was_user(tuple))
-                        && self.is_object(tuple)
-                        && !self.is_on_abandoned(tuple))
+                (self.is_user(tuple) || self.was_user(tuple))
+                    && self.is_object(tuple)
+                    && !self.is_on_abandoned(tuple)
             }
             Op::Revoke { grant } if !has_changed() => {
                 self.is_somebody(grant.subject)
                     && self.is_something(Space::Action, grant.action)
                     && self.is_something(Space::Resource, grant.resource)
             }
+            Op::Revoke { grant } => !self.is_abandoned(grant.subject),
             Op::Leave { subject, group } if !has_changed() => {
                 self.is_somebody(subject)
                     && self.is_something(Space::Subject, group)
                     && !self.is_abandoned(group)
             }
+            Op::Leave { group: DEACTIVATED | ADOPTABLE, .. } => true,
+            Op::Leave { subject, .. } => !self.is_abandoned(subject),
             Op::UnsetParent { resource, parent } if !has_changed() => {
                 [resource, parent].into_iter().all(|it| self.is_something(Space::Resource, it))
             }
@@ -89,15 +92,25 @@ impl Evidence<'_> {
         let is_confined = self.states[0].stores.is_confined;
         let is_present = |name: Cow<'_, str>| {
             let id = self.states[1].known(Space::Subject, &name);
-            // A rename can leave tombstones on a group's old name.
-            let is_group = |id| self.has_members(id) && !self.is_abandoned(&name);
-            id.is_some_and(|it| self.holds(it) || is_group(it))
+            id.is_some_and(|it| self.holds(it) || self.has_members(it))
                 || (!is_confined
-                    && (self.people.contains(&*name)
-                        || (is_person(view, &name) && !self.is_given_up(&name))
-                        || others_called(view, &name).into_iter().any(|it| self.holds(it))))
+                    && (self.is_registered(&name)
+                        || self.is_providers_group(&name)
+                        || is_person(view, &name)))
         };
-        spellings(name).any(is_present) || self.was_holder(name)
+        (spellings(name).any(is_present) && !self.is_abandoned(name)) || self.was_holder(name)
+    }
+
+    /// Whether `name` is a user's or an administrator's. An appointment outlasts its user's rename.
+    pub(super) fn is_registered(&self, name: &str) -> bool {
+        self.register.is_some_and(|it| match is_person(self.states[0].before, name) {
+            true => it.has_user_in_any_case(name),
+            false => it.has_user_or_administrator(name),
+        })
+    }
+
+    fn is_providers_group(&self, name: &str) -> bool {
+        self.register.is_some_and(|it| it.has_group(name))
     }
 
     fn holds(&self, subject: Id) -> bool {
@@ -136,22 +149,14 @@ impl Evidence<'_> {
         })
     }
 
-    /// Whether the provider has renamed or deleted whoever had `name`, unless it is one of the `people`.
     fn is_given_up(&self, name: &str) -> bool {
-        let view = self.states[0].before;
-        let lock = view.id(Space::Subject, DEACTIVATED);
-        spellings(name).any(|name| {
-            let is_deactivated = |lock| {
-                let ids = others_called(view, &name).into_iter();
-                let mut ids = ids.chain(view.id(Space::Subject, &name));
-                ids.any(|it| view.contains(Edge::link(Relation::Groups, it, lock)))
-            };
-            self.former.giving_up(name.as_bytes()).is_some() || lock.is_some_and(is_deactivated)
-        })
+        may_be_given_up(self.states[0].before, self.former, name)
     }
 
-    /// Whether `name` has been given up, and nothing but denials has used it since.
-    fn is_abandoned(&self, name: &str) -> bool {
+    /// Whether `name` has been given up, and neither the provider nor a group with members has it now.
+    pub(super) fn is_abandoned(&self, name: &str) -> bool {
+        // Tuples on a user make no group of her.
+        let is_user = || spellings(name).any(|it| it.starts_with("user:"));
         let has_users = |state: &Overlay<'_>, id| {
             let is_shown = |label: &Id| {
                 !state.stores.labels[&label.0].denies_at_home
@@ -162,19 +167,30 @@ impl Evidence<'_> {
             let mut tuples = sets.flat_map(|it| state.tuples_if(it, id, is_shown));
             (state.can_read(Relation::Members)
                 && state.edges(Relation::Members, id).next().is_some())
-                || tuples.any(|it| !state.contains(it.at_home().tombstone()))
+                || (!is_user() && tuples.any(|it| !state.contains(it.at_home().tombstone())))
         };
         let is_in_use = |name: Cow<'_, str>| {
-            self.people.contains(&*name)
-                || self.states[1].known(Space::Subject, &name).is_some_and(|id| {
-                    self.holds(id) || self.states.iter().any(|it| has_users(it, id))
-                })
+            self.is_registered(&name)
+                || self.is_providers_group(&name)
+                || self.states[1]
+                    .known(Space::Subject, &name)
+                    .is_some_and(|id| self.states.iter().any(|it| has_users(it, id)))
         };
         self.is_given_up(name) && !spellings(name).any(is_in_use)
     }
 
     fn is_on_abandoned(&self, key: TupleKey<'_>) -> bool {
         may_be_provided(key.object) && self.is_abandoned(key.object)
+    }
+
+    /// Whether a tuple that could grant has such a name at either end.
+    fn takes_from_abandoned(&self, key: TupleKey<'_>) -> bool {
+        let Overlay { before, stores, .. } = *self.states[0];
+        let could_grant =
+            |it: Edge| stores.labels[&it.to.0].can_grant && !before.contains(it.tombstone());
+        let is_of_abandoned = User::parse(key.user)
+            .is_ok_and(|it| !it.is_wildcard() && self.is_abandoned(&it.object.subject()));
+        (is_of_abandoned || self.is_on_abandoned(key)) && self.stood(key).is_some_and(could_grant)
     }
 
     fn has_members(&self, group: Id) -> bool {
@@ -192,11 +208,12 @@ impl Evidence<'_> {
         })
     }
 
-    /// Whether any fact has mentioned `name` before the request.
+    /// Whether any fact has mentioned `name` before the request, or it is a provider's group.
     fn is_something(&self, space: Space, name: &str) -> bool {
         spellings(name).any(|it| {
             self.states[0].known(space, &it).is_some()
                 || self.former.has(Past::Mentioned(space), &it)
+                || (space == Space::Subject && self.is_providers_group(&it))
         })
     }
 
@@ -225,11 +242,11 @@ impl Evidence<'_> {
             }
     }
 
-    fn stood(&self, key: TupleKey<'_>) -> bool {
+    fn stood(&self, key: TupleKey<'_>) -> Option<Edge> {
         let Overlay { before, stores, .. } = *self.states[0];
         let home = stores.home(before, key);
         let edge = home.and_then(|it| it.edge(|name| before.id(Space::Subject, name)));
-        edge.is_some_and(|it| before.contains(it))
+        edge.filter(|&it| before.contains(it))
     }
 
     /// Whether `name` has held a tuple of `store`, or with `in_any_way` has been in one.
@@ -239,6 +256,22 @@ impl Evidence<'_> {
                 || self.former.has(Past::HolderIn(&it.id), name)
         })
     }
+}
+
+/// Whether the provider has renamed or deleted whoever had `name`, or else has only deactivated her.
+pub(super) fn may_be_given_up(view: View<'_>, former: &FormerNames, name: &str) -> bool {
+    let lock = view.id(Space::Subject, DEACTIVATED);
+    if lock.is_none() && !name.starts_with("group") {
+        return false;
+    }
+    spellings(name).any(|name| {
+        let is_deactivated = |lock| {
+            let ids = others_called(view, &name).into_iter();
+            let mut ids = ids.chain(view.id(Space::Subject, &name));
+            ids.any(|it| view.contains(Edge::link(Relation::Groups, it, lock)))
+        };
+        former.giving_up(name.as_bytes()).is_some() || lock.is_some_and(is_deactivated)
+    })
 }
 
 /// Whether an `object` is of a type that the identity provider has.

@@ -226,7 +226,7 @@ fn a_deactivation_outlasts_revoke_all_and_alone_is_nobody() {
     let receipt = write(&mut ledger, [Change::RevokeAll { subject }, reader("ana").grant()]);
     assert_eq!((receipt.unchanged, receipt.still_denied.len()), (vec![0], 1));
     let receipt = write(&mut ledger, [reader("ana").revoke(), suspend]);
-    assert_eq!((receipt.people_reached, receipt.reached_nobody), (Some(0), vec![1]));
+    assert_eq!((receipt.people_reached, receipt.reached_nobody), (Some(0), vec![0, 1]));
 }
 
 #[test]

@@ -23,6 +23,16 @@ use crate::{Error, Id, Kind, LogEntry};
 const MAX_AT_ONCE: usize = MAX_UNLISTED / 4;
 
 impl Directory {
+    /// Whether `name` is some spelling of one of the provider's users.
+    pub fn has_user_in_any_case(&self, name: &str) -> bool {
+        self.named(Kind::User, name).next().is_some()
+    }
+
+    /// Whether `subject` is one of the provider's groups, as the provider spells it.
+    pub fn has_group(&self, subject: &str) -> bool {
+        self.named(Kind::Group, subject).any(|it| **it.1 == *subject)
+    }
+
     /// The old and the new names of the users who differ from those `before`.
     pub fn names_unlike(&self, before: &Self) -> Vec<Name> {
         let subjects =

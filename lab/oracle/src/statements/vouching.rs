@@ -2,7 +2,7 @@
 
 use super::Scene;
 use crate::model::Label;
-use crate::names::{Entity, Name, StoreName, Tuple, Type, User};
+use crate::names::{Entity, Grant, Name, StoreName, Tuple, Type, User};
 use crate::step::{Change, Step};
 use crate::trial::Moment;
 use crate::world::World;
@@ -31,6 +31,20 @@ impl Scene<'_> {
     /// the provider has given up.
     pub(super) fn takes_from_stranger(&self, change: &Change, is_unchanged: bool) -> bool {
         let only_blocks = |store, tuple| self.can_grant(store, tuple).max() == Some(false);
+        let loser = match *change {
+            Change::Revoke(Grant { subject, .. })
+            | Change::RevokeAll(subject)
+            | Change::Suspend(subject) => Some(subject.entity),
+            Change::WriteTuple(new) if only_blocks(new.store, new.tuple) => new.tuple.user.entity(),
+            _ => None,
+        };
+        let has_members =
+            |it: Entity| self.before.world.memberships.iter().any(|link| link.above.entity == it);
+        if loser
+            .is_some_and(|it| it.kind() == Type::User && self.is_given_up(it) && !has_members(it))
+        {
+            return true;
+        }
         let (subject, object) = match *change {
             Change::Revoke(grant) if is_unchanged => (Some(grant.subject.entity), None),
             Change::Leave(link) if is_unchanged => {
@@ -62,7 +76,15 @@ impl Scene<'_> {
 
     /// Whether `change` has a name that nothing is sure to vouch for.
     pub(super) fn may_name_nobody(&self, change: &Change, is_unchanged: bool) -> bool {
+        let object =
+            if let Change::DeleteTuple(_, tuple) = change { Some(tuple.object) } else { None };
+        let mut names = change.mentions().subjects.into_iter().take(1).chain(object);
         match *change {
+            _ if names
+                .any(|it| self.is_given_up(it) && !self.before.world.provisioned.contains(&it)) =>
+            {
+                true
+            }
             // The statement on the people reached judges that.
             Change::Suspend(_) => true,
             Change::RevokeAll(name) => {
@@ -106,19 +128,20 @@ impl Scene<'_> {
             .any(|it| holds(&it.world, entity, |store, tuple, _| self.may_grant(store, tuple)))
     }
 
-    /// Whether `entity` may hold something or have a member, before the step or after it.
+    /// Whether `entity` may be the provider's, hold something or have a member, before the step or after it.
     fn is_in_use(&self, entity: Entity) -> bool {
         [&self.before.world, &self.after.world].into_iter().any(|world| {
             let mut tuples = world.stores.values().flat_map(|it| it.live_tuples());
             holds(world, entity, |store, tuple, is_tombstone| {
                 !is_tombstone && self.may_grant(store, tuple)
-            }) || world.memberships.iter().any(|it| it.above.entity == entity)
+            }) || world.provisioned.contains(&entity)
+                || world.memberships.iter().any(|it| it.above.entity == entity)
                 || tuples.any(|it| it.0.object == entity)
         })
     }
 
     /// Whether the provider has renamed or deleted whoever had this name.
-    fn is_given_up(&self, entity: Entity) -> bool {
+    pub(super) fn is_given_up(&self, entity: Entity) -> bool {
         let has = |it: &Moment| it.world.provisioned.contains(&entity);
         let mut memberships = self.before.world.memberships.iter();
         let is_deactivated = memberships

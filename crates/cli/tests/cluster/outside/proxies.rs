@@ -88,7 +88,8 @@ async fn enforces_a_patients_block(cluster: &Cluster, proxy: &Proxy) {
     // The grants must not answer in place of a store that cannot.
     cluster.write([Grant::new("user:ana", "read", "chart:17").unwrap().grant()]).await;
     assert_ne!(reads("ana").await, 200);
-    let bare = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, {"type": "chart"}]});
+    let bare =
+        json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, {"type": "chart"}]});
     cluster.write([change(json!({"op": "write_model", "store": "ehr", "definition": bare}))]).await;
     assert!(![200, 503].contains(&reads("ana").await), "an unknown relation is no refusal");
     let model = json!({"op": "write_model", "store": "ehr", "definition": definition});

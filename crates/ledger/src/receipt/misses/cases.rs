@@ -13,9 +13,12 @@ use crate::case::people::is_person;
 use crate::receipt::overlay::Overlay;
 use crate::receipt::paths::Paths;
 use crate::receipt::people::loser;
-use crate::receipt::{MAX_LOOKED_UP, STEPS, STEPS_PER_CHANGE};
+use crate::receipt::{STEPS, STEPS_PER_CHANGE};
 use crate::stores::Home;
 use crate::{Op, TupleKey, also_covered, fold_case};
+
+/// A request of more changes is searched less thoroughly.
+const MAX_LOOKED_UP: usize = 1_024;
 
 /// Reports the changes that missed by their case, among those that nothing else has spoilt.
 pub(in crate::receipt) fn find_other_cases(

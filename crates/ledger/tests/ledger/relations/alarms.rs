@@ -278,7 +278,7 @@ fn a_removal_from_a_renamed_users_old_name_reaches_nobody() {
         assert_eq!(expect(&mut node, line, Unverified).reached_nobody, [0]);
     }
     expect(&mut node, "grant user:maiden read y", Verified);
-    expect(&mut node, "s delete_tuple user:maiden treats chart:1", Verified);
+    expect(&mut node, "s delete_tuple user:maiden treats chart:1", Unverified);
 }
 
 #[test]

@@ -412,8 +412,7 @@ fn an_offboarding_with_a_suspension_reaches_one_person_however_the_name_is_spelt
 }
 
 #[test]
-#[should_panic(expected = "a stale tuple has made her old name somebody's")]
-fn known_issue_a_stale_tuple_makes_a_renamed_users_old_name_somebodys() {
+fn a_stale_tuple_leaves_a_renamed_users_old_name_nobodys() {
     let mut node = after_a_rename();
     node.write(["user:rosa.lind treats chart:9"]).unwrap();
     let passes = is_verified(&mut node, change("write_tuple", "user:rosa.lind blocked chart:1"));

@@ -104,3 +104,66 @@ fn whoever_joins_a_flat_group_with_too_many_old_names_is_suspended() {
         );
     }
 }
+
+/// The facts that an application keeps for `user` and `group`.
+fn synced(user: &str, group: &str) -> [Value; 5] {
+    [
+        write(&format!("user:{user}"), "open", "chart:1"),
+        on_ward("grant", user),
+        join(user, "group/own"),
+        write(&format!("group:{group}#member"), "open", "chart:2"),
+        on_ward("grant", &format!("group/{group}")),
+    ]
+}
+
+/// Each way to take those away.
+fn removals(user: &str, group: &str) -> [Value; 10] {
+    [
+        delete(&format!("user:{user}"), "open", "chart:1"),
+        write(&format!("user:{user}"), "blocked", "chart:1"),
+        on_ward("revoke", user),
+        leave(user, "group/own"),
+        of("suspend", user),
+        of("revoke_all", user),
+        delete(&format!("group:{group}#member"), "open", "chart:2"),
+        write(&format!("group:{group}#member"), "blocked", "chart:2"),
+        on_ward("revoke", &format!("group/{group}")),
+        of("revoke_all", &format!("group/{group}")),
+    ]
+}
+
+#[test]
+fn neither_stale_facts_nor_an_appointment_make_an_old_name_somebodys() {
+    for old in ["rosa", "ROSA"] {
+        let mut node = Node::with_charts();
+        let rosa = node.hire(json!({"userName": "rosa"}));
+        node.appoint("rosa", json!({"change": true}));
+        let agency = group("agency", &rosa);
+        assert!(node.provision(&agency));
+        node.given(synced(old, "agency"));
+        assert!(node.provision(&revision(&rosa, json!({"userName": "berg"}))));
+        assert!(node.provision(&revision_of_group(&agency, json!({"displayName": "firm"}))));
+        node.given(synced(old, "agency"));
+        for change in removals(old, "agency") {
+            assert_eq!(node.receipt([change.clone()]).reached_nobody, [0], "{change}");
+        }
+    }
+}
+
+#[test]
+fn a_deactivated_user_and_an_empty_group_are_somebody_in_a_request_of_any_size() {
+    for user in ["rosa", "ROSA"] {
+        let mut node = Node::with_charts();
+        let [rosa, bo] = ["rosa", "bo"].map(|it| node.hire(json!({"userName": it})));
+        assert!(node.provision(&group("agency", &bo)) && node.provision(&group("new", &bo)));
+        node.given([leave("bo", "group/agency"), leave("bo", "group/new")]);
+        assert!(node.is_verified(write("group:new#member", "blocked", "chart:17")));
+        node.given(synced(user, "agency"));
+        assert!(node.provision(&revision(&rosa, json!({"active": false}))));
+        for change in removals(user, "agency") {
+            assert!(node.is_verified(change.clone()), "{change}");
+            let others = (0..1_100).map(|nth| on_ward("grant", &format!("nurse-{nth}")));
+            assert_eq!(node.receipt(others.chain([change])).reached_nobody, [0; 0]);
+        }
+    }
+}
