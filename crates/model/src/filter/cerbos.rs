@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use super::folding::Folding;
 use super::table::Layout;
-use super::{BadTable, Columns, Field, Filter, ID, IdType, Table};
+use super::{BadTable, Columns, Filter, ID, IdType, Table};
 
 /// A plan's numbers are doubles, in which a larger one would be some other row's id.
 const MAX_EXACT: u64 = (1 << 53) - 1;
@@ -30,14 +30,14 @@ fn condition(filter: &Filter, layout: Layout<'_>) -> Result<Value, BadTable> {
     };
     let (field, many) = layout.find(column)?;
     if matches!(filter, Filter::NotIn { any_case: true, .. })
-        && field.id_type == IdType::Text
+        && field.id_type.unwrap_or_default() == IdType::Text
         && !Folding::of(ids).is_needless()
     {
         return Err(BadTable::AnyCase(column.clone()));
     }
     let attribute = if column == ID { "" } else { "attr." };
     let variable = json!({"variable": format!("request.resource.{attribute}{column}")});
-    let values = json!({"value": values(column, ids, layout.describes(column).then_some(field))?});
+    let values = json!({"value": values(column, ids, field.id_type)?});
     let is_listed =
         expression(if many { "hasIntersection" } else { "in" }, vec![variable.clone(), values]);
     if matches!(filter, Filter::In { .. }) {
@@ -53,8 +53,7 @@ fn condition(filter: &Filter, layout: Layout<'_>) -> Result<Value, BadTable> {
 }
 
 /// In a plan no string equals a number. So a column of no stated type gets an integer in both forms.
-fn values(column: &str, ids: &[String], field: Option<&Field>) -> Result<Vec<Value>, BadTable> {
-    let id_type = field.map(|it| it.id_type);
+fn values(column: &str, ids: &[String], id_type: Option<IdType>) -> Result<Vec<Value>, BadTable> {
     let mut values = Vec::new();
     for id in ids.iter().filter(|id| id_type.is_none_or(|it| it.can_spell(id))) {
         if id_type != Some(IdType::Integer) {
@@ -70,4 +69,21 @@ fn values(column: &str, ids: &[String], field: Option<&Field>) -> Result<Vec<Val
 
 fn expression(operator: &str, operands: Vec<Value>) -> Value {
     json!({"expression": {"operator": operator, "operands": Value::Array(operands)}})
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_column_whose_entry_states_no_type_may_hold_integers() {
+        let filter = Filter::NotIn { column: ID.into(), ids: vec!["2".into()], any_case: false };
+        for (field, values) in
+            [(json!({"sql": "c.id"}), r#"["2",2]"#), (json!({"type": "text"}), r#"["2"]"#)]
+        {
+            let table = serde_json::from_value(json!({"id": field})).unwrap();
+            let form = filter.cerbos(&Columns::new(), &table).unwrap().to_string();
+            assert!(form.contains(values), "{form}");
+        }
+    }
 }

@@ -152,16 +152,17 @@ impl Writer<'_> {
 
     fn list(&mut self, column: &str, ids: &[String], kind: Test) -> Result<(), BadTable> {
         let (Field { sql, id_type, from, belongs }, _) = self.layout.find(column)?;
+        let id_type = id_type.unwrap_or_default();
         let value = match (sql, self.dialect) {
             (Some(sql), _) => format!("({sql})"),
             (None, Dialect::Postgresql) => format!("\"{column}\""),
             // SQLite takes a name in double quotes for a string, if no column has it.
             (None, Dialect::Sqlite) => format!("`{column}`"),
         };
-        let folds = kind == Test::NotInAnyCase && *id_type == IdType::Text;
+        let folds = kind == Test::NotInAnyCase && id_type == IdType::Text;
         let mut test = match folds {
             true => self.dialect.test_in_any_case(),
-            false => self.dialect.test(*id_type, kind == Test::In),
+            false => self.dialect.test(id_type, kind == Test::In),
         };
         let mut lists = folds.then(|| self.dialect.lists_in_any_case(ids)).into_iter().flatten();
         if let Some(from) = from {
@@ -173,7 +174,7 @@ impl Writer<'_> {
         for symbol in test.chars() {
             match symbol {
                 '@' => self.sql.text.push_str(&value),
-                '?' => self.bind(lists.next().unwrap_or_else(|| self.dialect.ids(*id_type, ids))),
+                '?' => self.bind(lists.next().unwrap_or_else(|| self.dialect.ids(id_type, ids))),
                 _ => self.sql.text.push(symbol),
             }
             if self.sql.text.len() > MAX_TEXT_BYTES {

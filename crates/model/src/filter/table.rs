@@ -18,9 +18,9 @@ pub type Table = BTreeMap<String, Field>;
 pub struct Field {
     /// An expression for its value, such as `charts.ward_id`. By default, the column's name.
     pub sql: Option<String>,
-    /// The type of that value.
+    /// The type of that value. By default it is text, and in Cerbos's form perhaps an integer.
     #[cfg_attr(feature = "json", serde(rename = "type"))]
-    pub id_type: IdType,
+    pub id_type: Option<IdType>,
     /// For a column that is `many`: what has a row for each value, such as `chart_teams t`.
     pub from: Option<String>,
     /// Which of those rows belong to the outer one, such as `t.chart_id = charts.id`.
@@ -31,7 +31,7 @@ pub struct Field {
 impl Field {
     /// The value of an expression, of which each row has one.
     pub fn new(sql: impl Into<String>, id_type: IdType) -> Self {
-        Self { sql: Some(sql.into()), id_type, ..Self::default() }
+        Self { sql: Some(sql.into()), id_type: Some(id_type), ..Self::default() }
     }
 }
 
@@ -105,15 +105,9 @@ impl<'a> Layout<'a> {
         Ok(layout)
     }
 
-    /// Whether the table says anything of this column.
-    #[cfg(feature = "json")]
-    pub(super) fn describes(self, name: &str) -> bool {
-        self.table.contains_key(name)
-    }
-
     /// A column's field, and whether it is `many`.
     pub(super) fn find(self, name: &str) -> Result<(&'a Field, bool), BadTable> {
-        static PLAIN: Field = Field { sql: None, id_type: IdType::Text, from: None, belongs: None };
+        static PLAIN: Field = Field { sql: None, id_type: None, from: None, belongs: None };
         let many = if name == ID { Some(false) } else { self.columns.get(name).map(|it| it.many) };
         let many = many.filter(|_| is_column_name(name));
         let many = many.ok_or_else(|| BadTable::Unknown(name.to_owned()))?;
