@@ -74,6 +74,10 @@ impl Baseline {
 
     /// A relation that may lose a restriction.
     fn lifted_by(&self, op: &Op<'_>) -> Option<Finding> {
+        if let Op::Supply { store, relation, is_supplied: false } = *op {
+            let mut labels = self.stores.labels_of(self.stores.find(store)?, relation);
+            return labels.any(|id| self.stores.labels[&id].can_deny).then(|| Finding::bare(0));
+        }
         let store = remodelled(&self.stores, std::slice::from_ref(op))?;
         let labels = || self.populated(store);
         let model = store.model(None).filter(|_| labels().next().is_some())?;

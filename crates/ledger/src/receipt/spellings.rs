@@ -14,7 +14,7 @@ use crate::Op;
 use crate::suspensions::{also_covered, covered};
 
 /// The other cases of one person's name under which a removal is followed. Beyond those it is unchecked.
-const MAX_CASES: usize = 8;
+pub(super) const MAX_CASES: usize = 8;
 
 pub(super) fn respelled(state: &Overlay<'_>, op: &Op<'_>) -> Vec<Intent> {
     let name = loser(op).filter(|_| !matches!(op, Op::Suspend { .. }));

@@ -15,7 +15,7 @@ use std::rc::Rc;
 
 use foldhash::HashMap;
 use inforce_api::{Finding, Grant, Receipt, TypedId};
-use inforce_index::relate::{self, Scope, Source};
+use inforce_index::relate::{self, Scope, Source, Terms};
 use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Object, Readers, Tuple, User};
 
@@ -101,7 +101,8 @@ pub(super) fn follow_tuples(
     }
 }
 
-/// A block that is written again with an earlier expiry lets its user in then, which no check shows now.
+/// A block that is written again with an earlier expiry, or under a new condition, lets its user in
+/// at times, which no check shows now.
 fn find_shortened(
     [before, state]: [&Overlay<'_>; 2],
     ops: &[Op<'_>],
@@ -110,11 +111,16 @@ fn find_shortened(
 ) {
     let end =
         |it: &Overlay<'_>, tuple| it.contains(tuple).then(|| it.expiry(tuple).unwrap_or(u64::MAX));
+    let replaces_terms = |tuple, (name, context)| {
+        let old = || Terms::read(&before.before, tuple).expect("the index is intact");
+        before.contains(tuple) && old() != Some(Terms::new(name, context))
+    };
     for &Claim { change, intent, .. } in claims {
-        if let Op::WriteTuple { expires_unix_ms: Some(_), .. } = ops[change as usize]
+        if let Op::WriteTuple { expires_unix_ms, condition, .. } = ops[change as usize]
             && let Intent::Tuple { tuple, .. } = intent
             && state.stores.labels[&tuple.to.0].can_deny
-            && end(state, tuple) < end(before, tuple)
+            && ((expires_unix_ms.is_some() && end(state, tuple) < end(before, tuple))
+                || condition.is_some_and(|it| replaces_terms(tuple, it)))
         {
             receipt.now_allowed.push(Finding::bare(change));
             receipt.unverified.push(change);

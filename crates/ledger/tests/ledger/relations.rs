@@ -18,6 +18,7 @@ mod random;
 mod reasons;
 mod removals;
 mod sharing;
+mod side_effects;
 mod tombstones;
 mod verdicts;
 mod wide;

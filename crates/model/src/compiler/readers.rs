@@ -13,6 +13,8 @@ pub struct Readers {
     /// If the tuples are links, the definitions that they are followed to. They then decide the
     /// access of others than their own user.
     pub link_targets: BTreeSet<usize>,
+    /// The relations that subtract one which subtracts the tuples.
+    pub lifted: BTreeSet<usize>,
     /// Whether they give more than their own relation: another one, or a place in a userset.
     pub give_more: bool,
 }
@@ -62,6 +64,9 @@ impl Plan {
             let is_followed = is_followed[definition];
             if readers.relations.insert(Reader { definition, subtracts, is_followed }) {
                 let computed = computed_by[definition].iter();
+                readers
+                    .lifted
+                    .extend(computed.clone().filter(|it| subtracts && it.1).map(|it| it.0));
                 unvisited.extend(computed.map(|&(by, negated)| (by, subtracts != negated)));
             }
         }

@@ -95,15 +95,18 @@ impl Scene<'_> {
             || (receipt.unchecked.contains(&nth) && self.cannot_be_checked(change))
     }
 
-    /// Whether `change` gives an expiry to a tuple that can deny, and that now ends sooner than it did.
+    /// Whether `change` gives an expiry to a tuple that can deny, and that now ends sooner than it did,
+    /// or gives it a new condition.
     fn shortens_block(&self, change: &Change) -> bool {
         let Change::WriteTuple(new) = *change else { return false };
         let [old_end, new_end] = [self.before, self.after].map(|it| {
             let terms = it.world.stores.get(&new.store)?.tuples.get(&new.tuple)?;
             Some(terms.expires_ms.unwrap_or(u64::MAX))
         });
-        self.before.world.terms_of(new).expires_ms.is_some()
-            && new_end < old_end
+        let old = self.before.world.stores.get(&new.store).and_then(|it| it.tuples.get(&new.tuple));
+        let is_narrowed =
+            new.condition.is_some() && old.is_some_and(|it| it.condition != new.condition);
+        (is_narrowed || (self.before.world.terms_of(new).expires_ms.is_some() && new_end < old_end))
             && self.before.world.stores[&new.store].can_deny(new.tuple)
     }
 

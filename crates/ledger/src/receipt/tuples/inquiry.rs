@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use foldhash::HashSet;
 use inforce_api::Finding;
 use inforce_index::relate::Scope;
-use inforce_index::{Edge, Id, Relation};
-use inforce_model::{Leaf, Loss, Reader, Readers, Tuple, User};
+use inforce_index::{Edge, Id, Relation, Space};
+use inforce_model::{Leaf, Loss, Object, Reader, Readers, Tuple, User};
 
 use super::members::members;
 use super::pinned::Effect;
@@ -14,6 +14,7 @@ use super::ways::Ways;
 use super::{Checked, Judge, Unchecked, check, relation_of, unchecked_if};
 use crate::reads::from_user;
 use crate::receipt::overlay::Overlay;
+use crate::receipt::spellings::MAX_CASES;
 use crate::stores::proof::spelling;
 use crate::stores::{Label, Model, Store};
 
@@ -60,6 +61,10 @@ pub(super) struct Inquiry<'a> {
     pub(super) user: User<'a>,
     /// If it is the latter, only the relations that subtract the tuple are of interest.
     is_member: bool,
+    /// Whether it is only another spelling of that person, to which the tuple gives nothing.
+    is_respelled: bool,
+    /// Whether the relation in hand subtracts one that subtracts the tuple.
+    is_lifted: bool,
     /// The definition by which the user is in that userset, or is reached by that link.
     via: Option<usize>,
 }
@@ -186,6 +191,8 @@ impl Judge<'_> {
             goes_on,
             user: spelled.user,
             is_member: false,
+            is_respelled: false,
+            is_lifted: false,
             via: None,
         };
         let followed = self.follow(inquiry, &readers, tuple, spelled).and_then(|mut progress| {
@@ -324,7 +331,45 @@ impl Judge<'_> {
         Ok(())
     }
 
+    /// Whatever denies one spelling of a person denies them all, so each has its own inquiry.
     fn follow(
+        &mut self,
+        inquiry: Inquiry<'_>,
+        readers: &Readers,
+        tuple: Edge,
+        spelled: Tuple<'_>,
+    ) -> Result<Progress, Unchecked> {
+        let mut progress = self.follow_spelling(inquiry, readers, tuple, spelled)?;
+        for id in &self.other_spellings(inquiry, tuple)? {
+            let user = User { object: Object { id, ..inquiry.user.object }, relation: None };
+            let is_member = inquiry.is_member || inquiry.via.is_none();
+            let inquiry = Inquiry { user, is_member, is_respelled: true, ..inquiry };
+            progress.is_doubtful |=
+                self.follow_spelling(inquiry, readers, tuple, spelled)?.is_doubtful;
+        }
+        Ok(progress)
+    }
+
+    /// Those of the inquiry's user that `tuple` bears on, unless their claims are made already.
+    fn other_spellings(&self, inquiry: Inquiry<'_>, tuple: Edge) -> Result<Vec<String>, Unchecked> {
+        let Inquiry { store, fate, user, via, goes_on, .. } = inquiry;
+        let state = self.state;
+        let moves_a_denial = matches!(fate, Fate::Written | Fate::Removed)
+            && state.stores.label_in(store, tuple.to).can_deny;
+        let is_person =
+            user.object.kind == "user" && user.relation.is_none() && !user.is_wildcard();
+        if !(goes_on && is_person && (moves_a_denial || via.is_some())) {
+            return Ok(Vec::new());
+        }
+        let own = state.known(Space::Subject, &user.object.subject());
+        let others = own.into_iter().flat_map(|it| state.other_spellings(it));
+        // No check can name the subject `user:ana`.
+        let names = others.map(|it| state.name(Space::Subject, it)).filter(|it| !it.contains(':'));
+        let names = Vec::from_iter(names.take(MAX_CASES + 1));
+        unchecked_if(names.len() > MAX_CASES).map(|()| names)
+    }
+
+    fn follow_spelling(
         &mut self,
         inquiry: Inquiry<'_>,
         readers: &Readers,
@@ -336,9 +381,11 @@ impl Judge<'_> {
         self.state.glance(readers.relations.len());
         unchecked_if(self.state.is_exhausted())?;
         for &reader in &readers.relations {
+            let inquiry =
+                Inquiry { is_lifted: readers.lifted.contains(&reader.definition), ..inquiry };
             gains.extend(self.relation(inquiry, &mut progress, reader, tuple, spelled)?);
         }
-        if !inquiry.is_member {
+        if !inquiry.is_member && !inquiry.is_respelled {
             // The finding of a lock-out names no check, and so is taken to be about the tuple's own user.
             gains.retain(|it| it.prover.suspended.is_none() || inquiry.user == spelled.user);
             self.report_denial(inquiry, gains, spelled.relation);
@@ -464,6 +511,9 @@ impl Judge<'_> {
             return Ok(());
         }
         for &reader in &readers.relations {
+            let is_lifted = (moved.subtracts && reader.subtracts)
+                || readers.lifted.contains(&reader.definition);
+            let inquiry = Inquiry { is_lifted, ..inquiry };
             let reader = Reader { subtracts: reader.subtracts != moved.subtracts, ..reader };
             self.relation(inquiry, progress, reader, tuple, spelled)?;
         }
@@ -492,10 +542,17 @@ impl Judge<'_> {
         let question = Tuple { user, relation: relation_of(model, definition), object };
         let checked = check(self.state, scope, question)?;
         let moved = Moved { object: from_user(tuple).action, definition, subtracts };
-        if is_followed && checked.allowed == is_gain && progress.seen.insert(moved) {
+        // A tuple that denies another spelling is not allowed to it.
+        let has_moved = checked.allowed == is_gain || (inquiry.is_respelled && is_gain);
+        if is_followed && has_moved && progress.seen.insert(moved) {
             progress.onward.push_back(moved);
         }
+        let may_lift = inquiry.is_lifted && inquiry.goes_on && fate == Fate::Written;
         match (is_gain, checked.allowed) {
+            (true, true) if may_lift && !check(self.before, scope, question)?.allowed => {
+                self.report(change, model, checked, |it| &mut it.now_allowed);
+                self.receipt.unverified.push(change);
+            }
             _ if !subtracts && inquiry.is_member => {}
             _ if !subtracts && inquiry.is_only_subtracted => {
                 progress.is_doubtful |= !is_gain && checked.allowed;

@@ -1,0 +1,13 @@
+# A receipt missed what a block did to a person's other spellings
+
+State: mended.
+
+**How it showed.** An independent tester of clients had the provider's `Ana` blocked, while the application had given `ana` her access. Moving the chart out of the ward that blocked her, or her out of a blocked team, was `verified`, and she got in. A block on her group was `verified` while `ana` stayed in as the owner.
+
+**Cause.** The search asked only about the spelling that a tuple or a membership had.
+
+**Fix.** Whomever a link, a block on a userset or a tuple that can deny bears on, the search asks about each of her spellings that facts mention. Any other spelling has no more access than those.
+
+**Test.** The ledger's `a_block_or_its_end_is_judged_for_every_spelling_of_its_user`.
+
+**Cost.** Such a change is unchecked if she has over 8 other spellings.
