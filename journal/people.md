@@ -18,7 +18,7 @@ Only the chosen one was built.
 
 ## How it works
 
-- The ledger amends the records whenever a subject gets or loses its name. No request spells them, so the audit trail does not have them. Each has the position at which it was made, since a question about an earlier time must go by bytes.
+- The ledger amends the records whenever a subject gets or loses its name. No request spells them, and the audit trail has only the effect `person`, when one is made. Each has the position at which it was made, since a question about an earlier time must go by bytes.
 - A question about a person's past reads every later record, because the trail's filters find only exact names. The first plan left the trail alone, and the oracle showed it allowing what had been denied.
 - A subject leads to its record only if the person has a second spelling. A name that the state lacks is folded and looked up, but only in a store, since it can have no grant.
 - A lock-out is sought above each spelling. Another spelling's tuple that can deny counts as undecided, which is what a tombstone counts as, so no rule of the evaluator is new.

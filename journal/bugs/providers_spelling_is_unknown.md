@@ -10,4 +10,4 @@ State: mended.
 
 **Test.** `a_filter_excludes_the_rows_that_block_a_spelling_which_no_fact_mentions` and `a_list_excludes_the_providers_spelling_and_the_folded_one` in the ledger, and `a_copy_denies_the_spellings_that_its_source_denies` in the state.
 
-**Cost.** One edge on every server for each 2 bytes of a name that has a capital. No finite list has every spelling, so one that neither the provider's first request nor any fact has is still missed.
+**Cost.** One edge on every server for each 2 bytes of a name that has a capital. No finite list has every spelling, so [the others needed another fix](plan_misses_a_spelling.md).

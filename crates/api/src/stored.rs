@@ -52,6 +52,8 @@ pub enum FactKind {
     /// A store's id, its relation that reads the tuples which bound stores share, and its prefix.
     /// Their labels have `directory` in the place of a store's id.
     Binding,
+    /// A user of an identity provider's. Whatever denies one spelling of that name denies them all, for good.
+    Person,
 }
 
 /// A request that is about the service itself.

@@ -218,6 +218,7 @@ fn fact_matches(fact: &Fact<&str>, filter: &Filter<'_>) -> bool {
     match kind {
         FactKind::Grant | FactKind::Tuple | FactKind::Tombstone => filter.has(&[holder], &[to]),
         FactKind::Membership | FactKind::Suspension => filter.has(&[holder, to], &[]),
+        FactKind::Person => filter.has(&[from], &[]),
         FactKind::Parent => filter.has(&[], &[from, to]),
         FactKind::Role
         | FactKind::Store

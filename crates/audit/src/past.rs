@@ -172,6 +172,8 @@ fn ledger_of(facts: &[Fact<String>]) -> Result<Ledger, inforce_ledger::Error> {
                 roles.entry(to).or_default().push(from);
                 continue;
             }
+            // The state knows since when.
+            FactKind::Person => continue,
             // These need their store and their model first.
             FactKind::Tuple
             | FactKind::Tombstone

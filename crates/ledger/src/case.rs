@@ -29,6 +29,8 @@ pub(crate) struct CaseIndex {
     hasher: RandomState,
     /// Who become [`people`] with the entry that is being applied.
     pub(crate) new_people: Vec<Name>,
+    /// Who have, until its effects are taken.
+    pub(crate) made_people: Vec<Name>,
 }
 
 /// After a power cut, every check waits until the index has been built.
@@ -69,7 +71,7 @@ impl CaseIndex {
     pub(crate) fn fork(&self) -> Self {
         let entries = self.entries.clone();
         let hasher = self.hasher.clone();
-        Self { entries, leavers: HashSet::default(), is_fork: true, hasher, new_people: Vec::new() }
+        Self { entries, is_fork: true, hasher, ..Self::default() }
     }
 
     /// Notes whom these `edges`, which `view` has or has staged, deactivate.

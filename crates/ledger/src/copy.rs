@@ -7,15 +7,16 @@ use inforce_api::{Change, HeldGrant};
 use inforce_index::{Edge, Id, Relation, Space};
 
 use crate::Pin;
-use crate::case::people::Spellings;
 use crate::reads::{checked_name, held_grant, prefetched};
 
 impl Pin {
-    /// Whether three names say all there is to each grant: none expires, and nobody is locked out.
+    /// Whether three names say all there is to each grant: none expires, nobody is locked out, and
+    /// no name is a person's.
     pub fn has_only_plain_grants(&self) -> bool {
         let view = self.index.view();
         view.all_edges(Relation::Suspended).next().is_none()
             && view.all_edges(Relation::Grants).all(|grant| view.expiry(grant).is_none())
+            && self.copy_of_people(true).next().is_none()
     }
 
     /// Whether any subject, action or resource has a name that passes `test`.
@@ -28,7 +29,7 @@ impl Pin {
         })
     }
 
-    /// The lock-outs, and then every grant with its expiry.
+    /// The lock-outs, the people, and then every grant with its expiry.
     pub fn copy_of_grants(&self) -> impl Iterator<Item = Change> {
         let view = self.index.view();
         let grants = view.all_edges(Relation::Grants);
@@ -36,7 +37,7 @@ impl Pin {
             let HeldGrant { subject, action, resource, expires_at } = held_grant(view, grant);
             Change::Grant { subject, action, resource, expires_at }
         });
-        self.lockouts().chain(grants)
+        self.lockouts().chain(self.copy_of_people(true)).chain(grants)
     }
 
     /// Every suspension, and then every membership through which one reaches somebody.
@@ -48,19 +49,7 @@ impl Pin {
             (edge == Edge::suspension(edge.from)).then_some(Change::Suspend { subject: name })
         });
         let memberships = self.locking_memberships().map(|it| self.join(it));
-        suspensions.chain(self.lockouts_of_other_spellings()).chain(memberships)
-    }
-
-    /// The other cluster has no directory yet, to tell it which names are one person's.
-    fn lockouts_of_other_spellings(&self) -> impl Iterator<Item = Change> {
-        let view = self.index.view();
-        let is_locked_out = |&subject: &Id| self.own_suspension(subject).is_some();
-        let people =
-            Spellings::of_all(view).filter(move |it| it.subjects.iter().any(is_locked_out));
-        let names = people.flat_map(move |it| it.names(view));
-        let free = names
-            .filter(move |it| !view.id(Space::Subject, it).as_ref().is_some_and(is_locked_out));
-        free.map(|subject| Change::Suspend { subject })
+        suspensions.chain(memberships)
     }
 
     /// From the top down, so that nobody joins a group before that is locked out.

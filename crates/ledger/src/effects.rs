@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use foldhash::HashMap;
-use inforce_api::FactKind;
+use inforce_api::{FactKind, Name};
 use inforce_index::{Edge, Expiry, Id, Pinned, Relation, View};
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +101,8 @@ pub struct Effects {
     pub(crate) states: Option<[Pinned; 2]>,
     /// The facts about stores and models, which are no edges.
     pub(crate) of_stores: Vec<(Fact<String>, bool)>,
+    /// Who have become people.
+    pub(crate) people: Vec<Name>,
     /// Those of a stage's steps, and how many those are. They take in `effective`.
     pub(crate) later: Option<(Box<Later>, usize)>,
 }
@@ -130,6 +132,17 @@ impl Effects {
 
     /// The other facts that were added or removed, such as those that `revoke_all` took.
     pub fn implied(&self) -> Implied<String> {
+        let Implied { mut names, mut facts } = self.implied_of_edges();
+        for person in &self.people {
+            names.extend(names.is_empty().then(String::new));
+            let from = names.len() as u32;
+            facts.push((Fact { kind: FactKind::Person, from, action: 0, to: 0 }, true));
+            names.push(person.to_string());
+        }
+        Implied { names, facts }
+    }
+
+    fn implied_of_edges(&self) -> Implied<String> {
         let Some([before, after]) = &self.states else { return self.implied_of_stores() };
         let mut names = vec![String::new()];
         let mut places = HashMap::default();
@@ -177,6 +190,7 @@ impl Effects {
         self.effective.len()
             + size_of_val(&self.implied[..])
             + size_of_val(&self.endings[..])
+            + self.people.iter().map(|it| it.len()).sum::<usize>()
             + later
     }
 }

@@ -222,7 +222,7 @@ impl Ledger {
     pub fn pass(&mut self, position: Position) {
         assert!(position > self.position, "{position} does not come after {}", self.position);
         self.position = position;
-        self.effects = Effects::default();
+        self.take_effects();
     }
 
     /// The log's clock, which ages idempotency keys. It never goes back, and runs slow in a quiet log.
@@ -414,6 +414,7 @@ impl Ledger {
 
     /// What the last position added and removed. It can be taken once.
     pub fn take_effects(&mut self) -> Effects {
+        self.effects.people.append(&mut self.case_index.made_people);
         std::mem::take(&mut self.effects)
     }
 

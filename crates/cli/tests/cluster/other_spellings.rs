@@ -45,16 +45,22 @@ async fn a_search_finds_a_spelling_that_no_fact_mentions_any_more() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a mirror would still allow Ana")]
-async fn known_issue_a_watch_names_only_the_spelling_that_was_suspended() {
+async fn an_export_and_its_watch_say_whose_lockouts_reach_every_spelling() {
     let cluster = with_ana_and_bo().await;
-    let position = cluster.write([suspend("ana")]).await.position;
-    let export = cluster.inforce("export").run().await.succeeded();
-    assert!(export.lines().any(|it| serde_json::from_str(it).ok() == Some(suspend("Ana"))));
-    let mut watch = cluster.client.watch(Some(position.previous())).await.unwrap();
-    let entry = json!(watch.next().await.unwrap()).to_string();
-    drop(cluster);
-    assert!(entry.contains("\"Ana\""), "a mirror would still allow Ana");
+    let exports = async |change: Change| {
+        let export = cluster.inforce("export").run().await.succeeded();
+        export.lines().any(|it| serde_json::from_str::<Change>(it).is_ok_and(|it| it == change))
+    };
+    assert!(exports(Change::AddPeople { users: vec!["Ana".parse().unwrap()] }).await);
+    let position = cluster.write(["ana", "bo"].map(suspend)).await.position;
+    assert!(exports(suspend("ana")).await);
+    assert!(!exports(suspend("Ana")).await, "no entry would resume that");
+
+    cluster.provider().create("Users", json!({"userName": "Bo"})).await;
+    let mut watch = cluster.client.watch(Some(position)).await.unwrap();
+    let entry = json!(watch.next().await.unwrap());
+    let person = json!([{"added": true, "fact": "person", "names": ["Bo"]}]);
+    assert_eq!(entry["effects"], person, "a mirror would still allow Bo");
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! Keeps the records of [people] in step with the names of subjects.
 //!
-//! Those records follow from the names, and are no facts, so the audit trail
-//! has none. A person stays for good, as the lock-out and the blocks of a deleted user do.
+//! Those records follow from the names, so the audit trail says only who becomes
+//! one. A person stays for good, as the lock-out and the blocks of a deleted user do.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ use inforce_protocol::Position;
 
 use super::subjects;
 use crate::batch::Batch;
-use crate::reads::{checked_name, name_of};
+use crate::reads::name_of;
 use crate::stage::Touch;
 use crate::{Error, Ledger, Pin};
 
@@ -46,33 +46,10 @@ pub(crate) fn new_spelling(view: View<'_>, subject: Id, name: &str) -> Option<Ne
     intact(NewSpelling::of(&view, subject, name))
 }
 
-/// The spellings of one person's name.
-pub(crate) struct Spellings {
-    /// Those that facts mention.
-    pub(crate) subjects: Vec<Id>,
-}
-
-impl Spellings {
-    /// Those of every person who has any.
-    pub(crate) fn of_all(view: View<'_>) -> impl Iterator<Item = Self> {
-        let people = (0..view.id_limit(Space::Action)).map(Id);
-        people.map(move |it| Self::of(view, it)).filter(|it| !it.subjects.is_empty())
-    }
-
-    fn of(view: View<'_>, person: Id) -> Self {
-        let listed = view.edges_from(Edge::spelling(person, Id(0))).map(|it| it.action);
-        Self { subjects: listed.filter(|&it| !view.hides(Space::Subject, it)).collect() }
-    }
-
-    /// Their names, with the provider's and the folded one, whether a fact mentions those or not.
-    pub(crate) fn names(&self, view: View<'_>) -> BTreeSet<Name> {
-        let mut names = BTreeSet::from_iter(
-            self.subjects.iter().map(|&it| checked_name(view, Space::Subject, it)),
-        );
-        let unstored = names.first().map(|it| unstored_spellings(view, it)).unwrap_or_default();
-        names.extend(unstored.into_iter().flat_map(Name::new));
-        names
-    }
+/// The spellings of a `person` that facts mention.
+fn spellings_of(view: View<'_>, person: Id) -> impl Iterator<Item = Id> {
+    let listed = view.edges_from(Edge::spelling(person, Id(0))).map(|it| it.action);
+    listed.filter(move |&it| !view.hides(Space::Subject, it))
 }
 
 fn shown(view: View<'_>, spellings: Result<Vec<Id>, Damaged>) -> Vec<Id> {
@@ -103,9 +80,8 @@ impl Pin {
     /// The changes that tell another cluster who the people are: all, or those who are locked out.
     pub(crate) fn copy_of_people(&self, all: bool) -> impl Iterator<Item = Change> {
         let view = self.index.view();
-        let is_locked_out = move |person| {
-            Spellings::of(view, person).subjects.iter().any(|&it| self.own_suspension(it).is_some())
-        };
+        let is_locked_out =
+            move |person| spellings_of(view, person).any(|it| self.own_suspension(it).is_some());
         let records = (0..view.id_limit(Space::Action)).map(Id);
         let people = records
             .filter(move |&it| view.contains(Edge::person(it)) && (all || is_locked_out(it)));
@@ -167,6 +143,7 @@ impl Ledger {
                 delta.set_edge(edge, true);
             }
             new.insert(name, person);
+            self.case_index.made_people.push(user.clone());
             // The folded spelling of `USER:ana` is itself a spelling of `ana`.
             let stored = self.case_index.spellings(view, user);
             let stored = stored.filter(|it| record_name(&it.1) == Some(name)).map(|it| it.0);
