@@ -311,6 +311,18 @@ impl WallClock {
         self.judge(|it, own, now| it.witnessed(own, now))
     }
 
+    /// Whether only clocks that are far ahead, and may be a minority's, have reached `unix_ms`.
+    pub fn disputes(&self, unix_ms: u64) -> bool {
+        let times = self.stamp();
+        times.witnessed_ms > 0
+            && (times.witnessed_ms + MAX_SKEW_MS..=times.unix_ms).contains(&unix_ms)
+    }
+
+    /// Whether this machine's own clock is so far behind that the others have outvoted it.
+    pub fn is_behind(&self) -> bool {
+        self.unix_ms() > Self::local_ms() + MAX_SKEW_MS
+    }
+
     pub(crate) fn stamp(&self) -> Times {
         self.judge(|it, own, now| it.stamp(own, now))
     }

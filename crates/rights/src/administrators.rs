@@ -294,14 +294,14 @@ impl Administrators {
 
     /// Judges and applies an act. No trim may reach into the last `min_retention`. What the rest of
     /// the state says, `allowed`, does not count for a repeat: the first attempt may have applied.
-    /// An expired token that `is_relied_on` is not forgotten, since it would pass for a revoked one.
+    /// A forgotten token passes for a revoked one, so `is_kept` can spare one that seems expired.
     pub fn apply(
         &mut self,
         position: Position,
         act: &Act,
         min_retention: Duration,
         allowed: Result<(), Refusal>,
-        is_relied_on: &dyn Fn(Position) -> bool,
+        is_kept: &dyn Fn(Position, Timestamp) -> bool,
         context: Context<'_>,
     ) -> Result<Done, Refusal> {
         self.admit(&act.actor, Need::Operate, context)?;
@@ -315,7 +315,7 @@ impl Administrators {
         if !self.only_takes_rights(&act.action) {
             self.attempts.make_room(act)?;
         }
-        let result = self.perform(position, context, act, is_relied_on).map(|()| position);
+        let result = self.perform(position, context, act, is_kept).map(|()| position);
         self.attempts.remember(act, result.clone());
         result.map(|_| Done::Now)
     }
@@ -325,7 +325,7 @@ impl Administrators {
         position: Position,
         context: Context<'_>,
         act: &Act,
-        is_relied_on: &dyn Fn(Position) -> bool,
+        is_kept: &dyn Fn(Position, Timestamp) -> bool,
     ) -> Result<(), Refusal> {
         match &act.action {
             Administration::Rights(change) => self.change(change, act.actor.credential),
@@ -340,7 +340,7 @@ impl Administrators {
                 let to = name.clone();
                 let expires_at = *expires_at;
                 let token = Issued { to, hash, expires_at, issuers, parent, gone: Arc::default() };
-                self.issue(position, context.now_ms, token, is_relied_on)
+                self.issue(position, context.now_ms, token, is_kept)
             }
             // A restore may have brought back any other administrator, and a seal cannot be undone.
             Administration::Restore {}
@@ -489,7 +489,7 @@ impl Administrators {
         id: Position,
         now_ms: u64,
         token: Issued,
-        is_relied_on: &dyn Fn(Position) -> bool,
+        is_kept: &dyn Fn(Position, Timestamp) -> bool,
     ) -> Result<(), Refusal> {
         if !self.rights.contains_key(&token.to) {
             return Err(no_such("administrator"));
@@ -503,7 +503,7 @@ impl Administrators {
         let anyones = self.tokens.len() == MAX_TOKENS;
         self.remove_tokens(|id, old| {
             unix_ms(old.expires_at) <= now_ms
-                && (anyones || (old.to == token.to && !is_relied_on(id)))
+                && (anyones || (old.to == token.to && !is_kept(id, old.expires_at)))
         });
         if self.tokens.len() == MAX_TOKENS {
             return Err(invalid(format!("{MAX_TOKENS} tokens are the most: revoke some")));

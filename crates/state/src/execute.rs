@@ -260,18 +260,14 @@ impl State {
                     }
                     _ => self.admit_appointment(&act),
                 };
-                let is_relied_on =
-                    &|id| at.edition >= Edition::Third && self.enrolments.rely_on(id, now_ms);
+                let is_kept = &|id, expires_at| {
+                    at.edition >= Edition::Third
+                        && (inforce_api::time(at.witnessed_ms()) < expires_at
+                            || self.enrolments.rely_on(id, now_ms))
+                };
                 let administrators = Arc::make_mut(&mut self.administrators);
                 let done = self.mode.admit_act(&act.action).and_then(|()| {
-                    administrators.apply(
-                        position,
-                        &act,
-                        min_retention,
-                        allowed,
-                        is_relied_on,
-                        context,
-                    )
+                    administrators.apply(position, &act, min_retention, allowed, is_kept, context)
                 });
                 let done = done.and_then(|done| self.revoke_certificate(&act).map(|()| done));
                 let done = done.inspect(|_| self.enrolments.note(&act, at));

@@ -264,6 +264,14 @@ async fn a_leader_whose_clock_is_seconds_ahead_makes_no_change_pass_for_a_later_
     );
 }
 
+#[tokio::test]
+async fn a_node_whose_clock_is_behind_issues_no_enrolment_token() {
+    let cluster = with_false_clocks().await;
+    let slow = &cluster.nodes()[move_leaders_clock(&cluster, -3_600).await].url;
+    let line = format!("cert tokens web --out tokens --url {slow} --timeout 5s");
+    cluster.inforce(&line).run().await.ended(1, "clock is behind");
+}
+
 /// With 5 nodes, any majority that the leader hears outvotes it, however slow the others are.
 #[tokio::test]
 async fn a_leader_whose_clock_is_seconds_off_ends_no_grant_and_dates_no_change_too_early() {

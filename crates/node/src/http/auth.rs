@@ -233,9 +233,15 @@ impl Api {
         need: Need,
     ) -> Result<Rights, Refusal> {
         let applied = self.node.reader.rights.get();
-        let rights = ownership
-            .admit(need, |it| applied.admit(actor, it, self.peers.wall_clock.unix_ms()))?;
-        self.leases.admit_until(applied.administrators.expiry_ms(actor.credential))?;
+        let clock = &self.peers.wall_clock;
+        let expiry_ms = applied.administrators.expiry_ms(actor.credential);
+        let rights = match ownership.admit(need, |it| applied.admit(actor, it, clock.unix_ms())) {
+            Err(Refusal::BadToken) if expiry_ms.is_some_and(|it| clock.disputes(it)) => {
+                return Err(Refusal::NoTime);
+            }
+            judged => judged?,
+        };
+        self.leases.admit_until(expiry_ms)?;
         Ok(rights)
     }
 

@@ -98,6 +98,9 @@ impl Api {
         }
         // First, or the log would count tokens that nobody holds.
         Issuer::of(&self.node.credentials).map_err(unavailable)?;
+        if self.peers.wall_clock.is_behind() {
+            return Err(unavailable("this node's clock is behind, so its tokens would end early"));
+        }
         let action = Administration::IssueEnrolmentTokens { servers: servers.clone(), expires_at };
         let issued_at = self.act(Act::new(actor, action, reason)).await?.position;
 

@@ -74,3 +74,21 @@ fn an_enrolment_token_outlasts_its_issuers_expired_token_until_that_is_revoked()
     assert_eq!(node.act(&Actor::root(), "", revoke), APPLIED);
     assert!(!third(&mut node), "a revoked token's enrolment token works");
 }
+
+#[test]
+fn a_token_that_has_expired_only_by_a_minoritys_clocks_is_not_forgotten() {
+    let mut node = Node::new();
+    node.appoint("ola", json!({"operate": true}));
+    let ola = node.issue(&Actor::root(), "ola").unwrap();
+    let unix_ms = node.state.administrators.expiry_ms(ola.credential).unwrap();
+    let expires_at = inforce_api::time(unix_ms + 1_000);
+    let issue = Administration::IssueToken { name: name("ola"), expires_at };
+    let act = Act { secret_hash: Some([0; 32]), ..Act::new(Actor::root(), issue, None) };
+    let command = Some(Command::Act(act.into(), InForceStamp::default(), None).encode());
+    let stamp =
+        Stamp { run_id: 1, unix_ms, lead_ms: unix_ms - node.now_ms, steady_ms: node.now_ms };
+    let position = node.state.ledger.position().next();
+    let entry = Committed { position, term: 1, body: Body::Proposed { stamp, command } };
+    node.state.apply(&entry, &mut Consequences::default()).unwrap();
+    assert_eq!(node.state.administrators.tokens_of(&ola.name).len(), 2);
+}
