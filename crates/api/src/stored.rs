@@ -215,6 +215,7 @@ pub enum Safeguard {
     /// A `leave` that frees somebody from a suspension which stays in place.
     LiftsLockout,
     /// A `grant` or a `write_tuple` of what exists, by which that would end sooner or have another condition.
+    /// Likewise a `define_role` that leaves out an action of its role.
     Shortens,
 }
 

@@ -115,6 +115,10 @@ pub enum Hazard {
     CannotClose,
     /// The spellings of a name are not all one person's here.
     NotOnePerson,
+
+    // Roles.
+    /// A write that is only to add would take an action from a role.
+    DropsAction,
 }
 
 impl Hazard {
@@ -152,6 +156,7 @@ impl Ledger {
             .or_else(|| self.first_unfit(changes))
             .or_else(|| self.first_unsafe(changes, safeguards, exists))
             .or_else(|| self.first_to_shorten(changes, safeguards))
+            .or_else(|| self.first_to_drop_action(changes, safeguards))
             .or_else(|| Some((Hazard::Copying, self.first_to_await_copy(changes)?)))?;
         Some(Objection { hazard, change: change as u32 })
     }

@@ -120,6 +120,7 @@ fn in_store(hazard: Hazard, op: Option<&Op<'_>>) -> (ProblemKind, String) {
             BadRequest,
             "a request may write 4 MiB of context, with about 100 bytes more for each condition and 32 for each value; split it",
         ),
+        (Hazard::DropsAction, _) => (Conflict, "it leaves out an action that the role has"),
         (Hazard::Shortens, _) => (Conflict, Safeguard::ADDS_NOTHING),
         (Hazard::NoStore, _) => (NotFound, "there is no such store"),
         (Hazard::AmbiguousStore, _) => {

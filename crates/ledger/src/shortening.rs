@@ -1,11 +1,11 @@
-//! The safeguard `shortens`: detects a write that would take from the grant or the tuple that it replaces.
+//! The safeguard `shortens`: detects a write that would take from the grant, tuple or role that it replaces.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inforce_api::Safeguard;
 use inforce_index::relate::Terms;
-use inforce_index::{Edge, Space};
+use inforce_index::{Edge, Relation, Space};
 
-use crate::reads::edge_of;
+use crate::reads::{edge_of, name_of};
 use crate::{Hazard, Ledger, Op};
 
 /// A tuple's store, if it is one, and the three names.
@@ -47,6 +47,30 @@ impl Ledger {
             let hazard = if old.covers(&new) { Hazard::Shortens } else { Hazard::OtherCondition };
             (!new.covers(&old)).then_some((hazard, nth))
         })
+    }
+
+    /// The first definition that lacks an action which its role has by then.
+    pub(crate) fn first_to_drop_action(
+        &self,
+        changes: &[Op<'_>],
+        safeguards: &[Safeguard],
+    ) -> Option<(Hazard, usize)> {
+        if !safeguards.contains(&Safeguard::Shortens) {
+            return None;
+        }
+        let view = self.index.view();
+        let mut earlier = HashMap::default();
+        let drops = |op| {
+            let &Op::DefineRole { role, ref actions } = op else { return false };
+            let kept = HashSet::from_iter(actions.iter().copied());
+            if let Some(before) = earlier.insert(role, actions) {
+                return before.iter().any(|it| !kept.contains(it));
+            }
+            let role = view.id(Space::Action, role).into_iter();
+            role.flat_map(|it| view.edges(Relation::Actions, it))
+                .any(|it| !kept.contains(name_of(view, Space::Action, it.to).as_str()))
+        };
+        changes.iter().position(drops).map(|nth| (Hazard::DropsAction, nth))
     }
 
     fn place<'a>(&'a self, op: &Op<'a>) -> Option<Place<'a>> {

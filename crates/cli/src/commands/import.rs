@@ -1,6 +1,7 @@
 //! `inforce import`: a grants file of any size, checked whole and then sent in batches.
 
 mod bookmark;
+mod memberships;
 mod source;
 
 use std::cell::RefCell;
@@ -22,7 +23,7 @@ use serde::Serialize;
 
 use self::bookmark::Bookmark;
 use self::source::Batch;
-pub(super) use self::source::Source;
+pub(super) use self::source::{Source, context_bytes};
 use super::change::receipt::warnings;
 use crate::connection::Connection;
 use crate::failure::{BadInput, NOT_VERIFIED, Unfinished};
@@ -96,6 +97,7 @@ pub(super) async fn send(
     let mut last = client.write(&WriteRequest::new(Vec::new())).await?;
     // Another may have lost the earlier batches, and with them what blocks the later ones.
     let client = &client.in_history(last.token.origin);
+    source.memberships.ensure_they_grant_nothing(client).await?;
     let sender = client.whoami().await?.name;
     let bookmark = Bookmark::open(source.digest, last.token.origin, sender, resume)?;
     let grants = source.grants;

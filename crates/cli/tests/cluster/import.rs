@@ -252,6 +252,37 @@ async fn a_stores_export_carries_what_denies_from_outside_it() {
     }
 }
 
+#[tokio::test]
+async fn a_stores_export_gives_nobody_the_grants_of_a_group() {
+    let (old, new) = tokio::join!(Cluster::start(0), Cluster::start(0));
+    old.hospital(&["user:* treats patient:1"]).await;
+    old.run_all(&["join bo group/firm", "join mal group/firm", "store bind h member"]).await;
+    let is_copied = async || old.inforce("store list").run().await.succeeded().contains("follows");
+    eventually("the memberships are copied", is_copied).await;
+    let export = old.inforce("export --store h").run().await.succeeded();
+    new.run_all(&["grant group/firm read payroll", "join bo group/firm"]).await;
+    new.inforce("import -").feed(&export).await.ended(1, r#"put "mal" into "group/firm""#);
+    new.inforce("explain mal read payroll").run().await.ended(0, "no grant");
+    new.run_all(&["join mal group/firm"]).await;
+    new.inforce("import -").feed(&export).await.succeeded();
+}
+
+#[tokio::test]
+async fn an_import_takes_no_action_from_a_role() {
+    let cluster = Cluster::start(0).await;
+    cluster.run_all(&["define-role carer read write", "grant ana carer ward"]).await;
+    let define = |role: &str, actions: &[&str]| json!({"op": "define_role", "role": role, "actions": actions});
+    for (changes, code, words) in [
+        (vec![define("carer", &["sign"])], 1, "leaves out"),
+        (vec![define("carer", &[])], 1, "leaves out"),
+        (vec![define("new", &["read"]), define("new", &["sign"])], 1, "leaves out"),
+        (vec![define("carer", &["sign", "write", "read"])], 0, "in force"),
+    ] {
+        cluster.inforce("import -").feed(&lines(changes.into_iter())).await.ended(code, words);
+        cluster.inforce("explain ana read ward").run().await.ended(0, "by the grant");
+    }
+}
+
 /// The URL of a stand-in for a cluster that is restored from a backup after its first `writes`.
 pub(crate) async fn restored_after(writes: u64) -> String {
     let written = Arc::new(AtomicU64::new(0));

@@ -32,6 +32,8 @@ struct Source {
     has_renamed_parameter: bool,
     /// Whether the model demands a condition of a block.
     blocks_need_conditions: bool,
+    /// Whether it can send only one model at a time, and has more context than a request may.
+    is_bulky: bool,
     tuples: Vec<&'static str>,
     /// Tuples that the pages pass over.
     unlisted: Vec<&'static str>,
@@ -50,6 +52,26 @@ impl Source {
     ) -> (StatusCode, Json<Value>) {
         let reply = match uri.path().rsplit('/').next().unwrap() {
             STORE => json!({"id": STORE, "name": "h", "created_at": THEN, "updated_at": THEN}),
+            "authorization-models" if this.is_bulky => {
+                let (id, next) = match uri.query().unwrap() {
+                    "page_size=1&continuation_token=" => (NEWER_MODEL, "older"),
+                    "page_size=1&continuation_token=older" => (MODEL, ""),
+                    _ => return (StatusCode::PAYLOAD_TOO_LARGE, Json(Value::Null)),
+                };
+                let mut model = with_parameter(id, "ward");
+                model["conditions"]["near"]["parameters"]["note"] =
+                    json!({"type_name": "TYPE_NAME_STRING"});
+                json!({"authorization_models": [model], "continuation_token": next})
+            }
+            "read" if this.is_bulky => {
+                let tuple = |n| {
+                    let mut key = key(&format!("user:ana treats patient:{n}"));
+                    key["condition"] =
+                        json!({"name": "near", "context": {"note": "x".repeat(10_000)}});
+                    json!({"key": key, "timestamp": THEN})
+                };
+                json!({"tuples": Vec::from_iter((0..500).map(tuple))})
+            }
             "authorization-models" if this.has_renamed_parameter => {
                 let models = [(NEWER_MODEL, "unit"), (MODEL, "ward")];
                 json!({"authorization_models": models.map(|(id, it)| with_parameter(id, it))})
@@ -266,6 +288,13 @@ fn with_parameter(id: &str, parameter: &str) -> Value {
         "parameters": {parameter: {"type_name": "TYPE_NAME_INT"}}});
     json!({"id": id, "schema_version": "1.1", "type_definitions": [{"type": "user"}, patient],
         "conditions": {"near": near}})
+}
+
+#[tokio::test]
+async fn large_models_and_much_context_are_copied() {
+    let cluster = Cluster::start(0).await;
+    let source = Source { is_bulky: true, ..Source::default() };
+    cluster.inforce(&Arc::new(source).serve().await).run().await.ended(0, "2 models, 500 tuples");
 }
 
 #[tokio::test]

@@ -26,7 +26,7 @@ fn appoint(
         let secret_hash = Some([0; 32]);
         let act = Act { actor: Actor::root(), id: None, reason: None, action, secret_hash };
         administrators
-            .apply(Position(id), &act, Duration::ZERO, Ok(()), &|_| false, context)
+            .apply(Position(id), &act, Duration::ZERO, Ok(()), &|_, _| false, context)
             .unwrap();
     }
     Actor { name, credential: Credential::Token(Position(id)) }
@@ -111,7 +111,7 @@ fn a_revocation_ends_the_tokens_that_were_issued_with_that_one_except_its_sender
         };
         let act = Act::new(Actor { name: name.clone(), credential }, issue, None);
         let act = Act { secret_hash: Some([0; 32]), ..act };
-        all.perform(Position(id), context(NOW_MS + day * DAY_MS), &act, &|_| false).unwrap();
+        all.perform(Position(id), context(NOW_MS + day * DAY_MS), &act, &|_, _| false).unwrap();
     }
     let left = |all: &Administrators| Vec::from_iter(all.tokens().map(|it| it.id.0));
     assert_eq!(left(&all), [1, 3, 4, 5, 6, 7]);
@@ -126,9 +126,12 @@ fn issue(all: &mut Administrators, sender: Credential, id: u64, day: u64) -> Res
     let issue =
         Administration::IssueToken { name: name.clone(), expires_at: time(now_ms + 2 * DAY_MS) };
     let act = Act::new(Actor { name, credential: sender }, issue, None);
-    all.perform(Position(id), context(now_ms), &Act { secret_hash: Some([0; 32]), ..act }, &|_| {
-        false
-    })
+    all.perform(
+        Position(id),
+        context(now_ms),
+        &Act { secret_hash: Some([0; 32]), ..act },
+        &|_, _| false,
+    )
 }
 
 fn revoke(all: &mut Administrators, sender: Credential, id: u64) -> Result<(), Refusal> {
@@ -202,7 +205,7 @@ fn a_full_table_of_keys_refuses_no_appointment_that_only_takes_rights_away() {
             RightsChange::Appoint { name: name.clone(), rights: rights.clone(), directory: None };
         let act = act(id.to_owned(), Administration::Rights(change));
         let done =
-            all.apply(Position(2), &act, Duration::ZERO, Ok(()), &|_| false, context(NOW_MS));
+            all.apply(Position(2), &act, Duration::ZERO, Ok(()), &|_, _| false, context(NOW_MS));
         assert_eq!(done.is_ok(), applies, "{id}");
     }
 }

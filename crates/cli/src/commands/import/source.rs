@@ -12,6 +12,7 @@ use inforce_files::decoded;
 use inforce_ledger::{MAX_CONDITION_BYTES, Op, condition_bytes};
 use tokio::sync::mpsc;
 
+use super::memberships::Memberships;
 use crate::json_file::{self, Line};
 
 /// The import notes its progress on disk once for each batch.
@@ -37,6 +38,7 @@ pub(crate) struct Source {
     pub(super) has_changes: bool,
     /// Whether an export wrote its changes. They then copy a state, and mean to take nothing away.
     pub(super) is_export: bool,
+    pub(super) memberships: Memberships,
     pub(super) grants: u64,
     /// Tells this file's contents from any other's.
     pub(crate) digest: blake3::Hash,
@@ -81,18 +83,19 @@ impl Source {
         let has_changes = is_json(&file)?;
         let mut digesting = Digesting(bar.wrap_read(&file), blake3::Hasher::new());
         let mut is_export = false;
+        let mut memberships = Memberships::default();
         let grants = if has_changes {
             let mut lines = json_file::lines(decoded(&mut digesting)).peekable();
             let begins =
                 |it: &Result<Line>| it.as_ref().is_ok_and(|it| it.text == ExportQuery::BEGIN);
             is_export = lines.next_if(begins).is_some();
-            check_changes(lines, is_export)?
+            check_changes(lines, is_export, &mut memberships)?
         } else {
             GrantsReader::new(decoded(&mut digesting))?.pass_over(u64::MAX)?
         };
         let digest = digesting.1.finalize();
         file.rewind()?;
-        Ok(Self { file, has_changes, is_export, grants, digest })
+        Ok(Self { file, has_changes, is_export, memberships, grants, digest })
     }
 
     /// The batches after the first `skipped` grants, read ahead on a thread of their own.
@@ -135,15 +138,22 @@ fn is_json(mut file: &File) -> Result<bool> {
 }
 
 /// Says how many changes there are.
-fn check_changes(mut lines: impl Iterator<Item = Result<Line>>, is_export: bool) -> Result<u64> {
+fn check_changes(
+    mut lines: impl Iterator<Item = Result<Line>>,
+    is_export: bool,
+    memberships: &mut Memberships,
+) -> Result<u64> {
     let mut changes = 0;
     while let Some(line) = lines.next().transpose()? {
         if is_export && line.text == ExportQuery::END {
             let Some(more) = lines.next().transpose()? else { return Ok(changes) };
             bail!("line {}: the export has ended", more.number);
         }
-        may_import(&change(&line)?.0, is_export)
-            .with_context(|| format!("line {}", line.number))?;
+        let (change, _) = change(&line)?;
+        may_import(&change, is_export).with_context(|| format!("line {}", line.number))?;
+        if is_export {
+            memberships.note(change);
+        }
         changes += 1;
     }
     ensure!(!is_export, "the export is incomplete");
@@ -171,11 +181,16 @@ fn may_import(change: &Change, is_export: bool) -> Result<()> {
 
 fn change(line: &Line) -> Row {
     let change = json_file::change(&line.text, || line.number)?;
-    let context = match &change {
+    let bytes = line.text.len() + CONTEXT_WEIGHT * context_bytes(&change);
+    Ok((change, bytes))
+}
+
+/// What `change` takes of a request's [`MAX_CONDITION_BYTES`].
+pub(crate) fn context_bytes(change: &Change) -> usize {
+    match change {
         Change::WriteTuple { condition: Some(it), .. } => condition_bytes(&it.context),
         _ => 0,
-    };
-    Ok((change, line.text.len() + CONTEXT_WEIGHT * context))
+    }
 }
 
 fn cut(

@@ -24,6 +24,7 @@ use serde::Serialize;
 
 use self::source::{Current, Source, changes_from, names};
 use self::spool::Spool;
+use crate::commands::import::context_bytes;
 use crate::connection::Connection;
 use crate::failure::BadInput;
 use crate::output::{Output, count, warn};
@@ -94,6 +95,10 @@ struct Migration {
     /// The newest model that has been seen, copied or not.
     newest: Option<Ulid>,
     batch: Vec<Change>,
+    /// Those of the batch.
+    context_bytes: usize,
+    /// Whether what is being queued must apply in one request.
+    is_atomic: bool,
     tally: Tally,
 }
 
@@ -128,6 +133,8 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
         plans: Vec::new(),
         newest: None,
         batch: Vec::new(),
+        context_bytes: 0,
+        is_atomic: false,
         tally: Tally::default(),
     };
     let copied = tokio::select! {
@@ -264,12 +271,14 @@ impl Migration {
                 return self.flush().await;
             }
             // They are not in the order of their changes, so they must apply together.
-            if self.batch.len() + tuples.len() >= BATCH {
+            if self.batch.len() + tuples.len() >= BATCH || self.context_bytes > 0 {
                 self.flush().await?;
             }
+            self.is_atomic = true;
             for current in tuples {
                 self.update(current).await?;
             }
+            self.is_atomic = false;
             self.tally.changes += changes.len() as u64;
         }
     }
@@ -372,12 +381,18 @@ impl Migration {
     }
 
     async fn queue(&mut self, change: Change) -> Result<()> {
+        let bytes = context_bytes(&change);
+        if !self.is_atomic && self.context_bytes + bytes > inforce_ledger::MAX_CONDITION_BYTES {
+            self.flush().await?;
+        }
+        self.context_bytes += bytes;
         self.batch.push(change);
         if self.batch.len() == BATCH { self.flush().await } else { Ok(()) }
     }
 
     async fn flush(&mut self) -> Result<()> {
         let batch = std::mem::take(&mut self.batch);
+        self.context_bytes = 0;
         if batch.is_empty() { Ok(()) } else { self.send(batch).await }
     }
 

@@ -88,18 +88,25 @@ impl Source {
 
     /// The models that are newer than `known`, the newest first.
     pub(super) async fn models_after(&self, known: Option<&Ulid>) -> Result<Vec<Model>> {
-        let mut models = self.models(1).await?;
         let is_new = |model: &Model| model.id.as_ref() != known;
-        if models.iter().any(is_new) {
-            models = self.models(MAX_MODELS).await?;
+        let mut models = Vec::new();
+        let mut token = String::new();
+        loop {
+            // OpenFGA fails if a page is over 4 MiB, and its operator sets how large a model may be.
+            let query = [("page_size", "1"), ("continuation_token", &token)];
+            let request = self.request(Method::GET, "/authorization-models").query(&query);
+            let page: Models = send(request).await?.json().await?;
+            for model in page.authorization_models {
+                // A token may be an offset, which each model that is written meanwhile moves back.
+                if models.iter().all(|it: &Model| it.id != model.id) {
+                    models.push(model);
+                }
+            }
+            token = page.continuation_token;
+            if token.is_empty() || models.len() >= MAX_MODELS || !models.iter().all(is_new) {
+                return Ok(models.into_iter().take_while(is_new).collect());
+            }
         }
-        Ok(models.into_iter().take_while(is_new).collect())
-    }
-
-    async fn models(&self, count: usize) -> Result<Vec<Model>> {
-        let request = self.request(Method::GET, "/authorization-models");
-        let page: Models = send(request.query(&[("page_size", count)])).await?.json().await?;
-        Ok(page.authorization_models)
     }
 
     pub(super) async fn next_tuples(&mut self) -> Result<Option<Vec<TupleKey>>> {

@@ -1,0 +1,78 @@
+//! A bound store's export has memberships, since its blocks reach people through them. They hold in
+//! the whole cluster, so they must not bring anybody grants that have nothing to do with the store.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail};
+use inforce_api::client::Client;
+use inforce_api::{Change, Name, PageSize, PermissionsQuery, WriteRequest};
+
+/// A dry run of this many joins is a small request.
+const TRIED_AT_ONCE: usize = 500;
+
+/// The members of each group that an export names.
+#[derive(Default)]
+pub(super) struct Memberships {
+    members: BTreeMap<Name, Vec<Name>>,
+    is_of_bound_store: bool,
+}
+
+impl Memberships {
+    /// Takes note of one line of an export.
+    pub(super) fn note(&mut self, change: Change) {
+        match change {
+            Change::Join { subject, group } => self.members.entry(group).or_default().push(subject),
+            Change::BindGroups { .. } => self.is_of_bound_store = true,
+            _ => {}
+        }
+    }
+
+    /// Fails if somebody would be new to a group that has grants in the cluster.
+    pub(super) async fn ensure_they_grant_nothing(&self, client: &Client) -> Result<()> {
+        for (group, members) in self.members.iter().filter(|_| self.is_of_bound_store) {
+            if !has_grants(client, group).await? {
+                continue;
+            }
+            for members in members.chunks(TRIED_AT_ONCE) {
+                if let Some(member) = first_newcomer(client, group, members).await? {
+                    bail!(
+                        "the export would put {member:?} into {group:?}, and \
+                         so give them that group's grants in this cluster. If they belong there, \
+                         add them first; otherwise delete that `join` from the file"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn has_grants(client: &Client, group: &Name) -> Result<bool> {
+    let mut query = PermissionsQuery {
+        subject: group.clone(),
+        action: None,
+        only_stores: false,
+        after: None,
+        limit: PageSize::try_from(1)?,
+    };
+    loop {
+        let page = client.permissions(&query).await?;
+        query.after = page.next;
+        // The rows of grants come before those of stores.
+        if !page.access.is_empty() || query.after.is_none() {
+            return Ok(page.access.iter().any(|it| it.store.is_none()));
+        }
+    }
+}
+
+async fn first_newcomer<'a>(
+    client: &Client,
+    group: &Name,
+    members: &'a [Name],
+) -> Result<Option<&'a Name>> {
+    let join = |it: &Name| Change::Join { subject: it.clone(), group: group.clone() };
+    let joins = WriteRequest::new(members.iter().map(join).collect());
+    let reply = client.write_with_receipt(&WriteRequest { dry_run: true, ..joins }).await?;
+    let receipt = reply.receipt.context("the nodes have not said who is a member; try again")?;
+    Ok((0..).zip(members).find(|(nth, _)| !receipt.unchanged.contains(nth)).map(|it| it.1))
+}

@@ -1,0 +1,15 @@
+# Importing one store's export gave people unrelated grants
+
+State: mended.
+
+**How it showed.** An independent tester of clients and connectors found it at `1ba67a3f`. The export had Mal's membership of `group/admins`. In the new cluster that group could read the payroll, and so now could he. In the same cluster, the import undid his removal by the provider.
+
+**Cause.** A bound store's export has the memberships through which its blocks may reach somebody. They are plain joins.
+
+**Fix.** The import does not begin if a join is new, and its group has grants. Exporting tombstones instead would grant nothing, but the copy would lose its groups' access, and a tombstone cannot be written where the provider has already sent the membership.
+
+**Test.** The cluster's `a_stores_export_gives_nobody_the_grants_of_a_group`.
+
+**Cost.** One question for each group. A store must be imported before the plain grants of its groups, or after their members.
+
+**What remains.** An old export still brings back a removed membership of a group that has no plain grants, as it brings back a deleted tuple, and other bound stores follow that group too.
