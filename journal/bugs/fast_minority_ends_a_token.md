@@ -6,6 +6,6 @@ State: mended.
 
 **Cause.** Tokens were judged, and forgotten, by most of the clocks that were heard.
 
-**Fix.** A token that has expired only by clocks that may be a minority's gets a 503. From the third edition on, it is forgotten only once a majority's clocks have passed its end.
+**Fix.** A token that has expired only by clocks that may be a minority's gets an error that clients retry. From the third edition on, it is forgotten only once a majority's clocks have passed its end.
 
-**Test.** The state's `a_token_that_has_expired_only_by_a_minoritys_clocks_is_not_forgotten`. The 503 was seen with the tester's script, and has no test.
+**Test.** The state's `a_token_that_has_expired_only_by_a_minoritys_clocks_is_not_forgotten`. The other error was seen with the tester's script, and has no test.

@@ -86,8 +86,8 @@ impl Backup {
     ) -> io::Result<Self> {
         let id = Some(log_id(last.term, last.position.previous().0));
         let members = StoredMembershipOf::<Types>::new(id, addresses(nodes).into());
-        let unix_ms = last.unix_ms().unwrap_or_default();
-        let header = Header { last: id, members, unix_ms, ..Header::default() };
+        // It has no time, since the nodes would judge their clocks by the operator's.
+        let header = Header { last: id, members, ..Header::default() };
         Ok(Self(Arc::new(Draft::create(path)?.attach(attachments)?.fill(header, state)?)))
     }
 

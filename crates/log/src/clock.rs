@@ -21,7 +21,6 @@ use rustix::time::{ClockId, clock_gettime};
 
 pub use self::behind::ClockReport;
 use self::behind::Past;
-use crate::Stamp;
 
 /// Far more than a reading is delayed on its way, so nodes with good clocks use their own.
 const MAX_SKEW_MS: u64 = 5_000;
@@ -260,9 +259,9 @@ impl WallClock {
         readings.settled = None;
     }
 
-    /// Notes the `stamp` of an entry in this node's log.
-    pub(crate) fn note_logged(&self, stamp: Stamp) {
-        self.0.lock().past.logged_ms = stamp.unix_ms.saturating_sub(stamp.lead_ms);
+    /// Notes a time that this node's log shows a majority's clocks to have reached.
+    pub(crate) fn note_logged(&self, unix_ms: u64) {
+        self.0.lock().past.logged_ms = unix_ms;
     }
 
     /// Applies a `rule` to the readings, with the time that this node goes by and the moment.

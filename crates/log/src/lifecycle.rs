@@ -83,9 +83,7 @@ impl Run {
         let noting = marker.clone();
         let last = position(disk.contents().last());
         off_thread(move || noting.note_repair(last)).await;
-        if let Some(stamp) = disk.contents().last_witnessed() {
-            self.config.clock.note_logged(stamp);
-        }
+        self.config.clock.note_logged(disk.contents().last_witnessed_ms());
         self.enter(Phase::Loading);
         let raft = engine::start(self, disk.clone(), machine, marker.clone()).await?;
         self.enter(Phase::Running);

@@ -269,7 +269,7 @@ async fn a_node_whose_clock_is_behind_issues_no_enrolment_token() {
     let cluster = with_false_clocks().await;
     let slow = &cluster.nodes()[move_leaders_clock(&cluster, -3_600).await].url;
     let line = format!("cert tokens web --out tokens --url {slow} --timeout 5s");
-    cluster.inforce(&line).run().await.ended(1, "clock is behind");
+    cluster.inforce(&line).run().await.ended(75, "clock is behind");
 }
 
 /// With 5 nodes, any majority that the leader hears outvotes it, however slow the others are.

@@ -7,7 +7,6 @@ use inforce_protocol::NodeName;
 use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::Header;
-use crate::Stamp;
 use crate::history::HistoryId;
 use crate::types::{Entry, LogId, Membership, Vote, is_majority, weight};
 
@@ -95,12 +94,13 @@ impl Contents {
         self.history.filter(|_| self.last().is_some())
     }
 
-    /// The stamp of the last entry whose leader had heard a majority's clocks.
-    pub(crate) fn last_witnessed(&self) -> Option<Stamp> {
-        self.entries.iter().rev().find_map(|held| match &held.entry.payload {
-            EntryPayload::Normal(it) if it.stamp.lead_ms < it.stamp.unix_ms => Some(it.stamp),
+    /// The last time that a leader had seen a majority's clocks reach, or else 0.
+    pub(crate) fn last_witnessed_ms(&self) -> u64 {
+        let logged = self.entries.iter().rev().find_map(|held| match &held.entry.payload {
+            EntryPayload::Normal(it) => it.stamp.witnessed_ms(),
             _ => None,
-        })
+        });
+        logged.unwrap_or(self.snapshot.unix_ms)
     }
 
     pub(crate) fn is_torn(&self) -> bool {
@@ -207,4 +207,11 @@ impl Contents {
     fn slot(&self, index: u64) -> usize {
         index.saturating_sub(self.first_index()).min(self.entries.len() as u64) as usize
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_log_that_is_only_a_snapshot_still_shows_a_clock_to_be_behind() {
+    let snapshot = Header { unix_ms: 7, ..Header::default() };
+    assert_eq!(Contents { snapshot, ..Contents::default() }.last_witnessed_ms(), 7);
 }
