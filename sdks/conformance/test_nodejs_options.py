@@ -13,13 +13,14 @@ CALLS = [
     "fake.cache.hold('ana', 'read', 'ward/4', { on_revoke() {} })",
     "fake.cache.store('h', { contextual_tuples: [] })",
     "Cache.open('nowhere', { decision_log: 'log' })",
+    "new Admin(['https://node.example'], 'token', { caFile: 'ca.pem' })",
 ]
 
 
 @pytest.mark.parametrize("call", CALLS, ids=range(len(CALLS)))
 def test_an_option_is_never_dropped(call):
     script = f"""
-        const {{ Cache, Fake, change }} = require("inforce");
+        const {{ Admin, Cache, Fake, change }} = require("inforce");
         const fake = new Fake();
         (async () => {call})().catch((error) => console.log(error.name, error.message));
     """

@@ -2,7 +2,6 @@ package inforce
 
 import (
 	"encoding/json"
-	"errors"
 	"maps"
 	"time"
 	"unicode/utf8"
@@ -151,7 +150,7 @@ type exact string
 
 func (text exact) MarshalText() ([]byte, error) {
 	if !utf8.ValidString(string(text)) {
-		return nil, errors.New("a string is not UTF-8")
+		return nil, errNotUTF8
 	}
 	return []byte(text), nil
 }

@@ -3,10 +3,7 @@ package inforce
 // #include "inforce.h"
 import "C"
 
-import (
-	"encoding/json"
-	"runtime"
-)
+import "runtime"
 
 // StoreOptions say how a store answers. Zero stands for each one's default.
 type StoreOptions struct {
@@ -32,7 +29,7 @@ type Condition struct {
 
 // MarshalJSON spells the tuple as the HTTP API does, and fails on a name that is not UTF-8.
 func (t Tuple) MarshalJSON() ([]byte, error) {
-	return json.Marshal(map[string]any{
+	return marshal(map[string]any{
 		"user": exact(t.User), "relation": exact(t.Relation), "object": exact(t.Object), "condition": t.Condition,
 	})
 }
@@ -109,7 +106,7 @@ func (c *Cache) about(resource string, row any, scope scope) (*Cache, error) {
 }
 
 func encode(value any) (string, error) {
-	text, err := json.Marshal(value)
+	text, err := marshal(value)
 	if err != nil {
 		return "", &Error{Kind: ErrBadArgument, Reason: "bad_setting", Message: err.Error()}
 	}

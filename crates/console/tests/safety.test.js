@@ -76,6 +76,12 @@ test("hostile names are shown for what they are, and lead to their own pages", a
   }
 });
 
+test("the choice of a store spells out what cannot be seen", async ({ page, cluster }) => {
+  await cluster.write([{ op: "create_store", name: "ca\u202efe" }]);
+  await visit(page, "check");
+  await expect(page.getByLabel("Ask")).toContainText("The store caU+202Efe");
+});
+
 test("a page that could not load says so, and loads when asked again", async ({ page }) => {
   await page.route("**/v1/audit?*", (route) => route.abort(), { times: 1 });
   await visit(page, "audit", { actor: "nobody" });

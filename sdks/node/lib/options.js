@@ -10,6 +10,7 @@ const OPTIONS = {
   check: [...WAITING, "links", "parents"],
   plan: [...WAITING, "columns"],
   hold: ["onRevoke", "closeWithinMs", "atLeast", "links", "parents"],
+  Admin: ["timeoutMs"],
   write: ["id", "reason", "refuse", "waive", "dryRun", "signal"],
 };
 

@@ -47,7 +47,7 @@ function storePicker(chosen) {
     if (keys.size === 0) return;
     const onchange = ({ target }) => go("check", { store: target.value });
     const option = (value) =>
-      h("option", { value, selected: value === chosen }, `The store ${value}`);
+      h("option", { value, selected: value === chosen }, `The store ${name(value).textContent}`);
     fill(place, field("Ask", { tag: "select", onchange }));
     fill(
       place.querySelector("select"),

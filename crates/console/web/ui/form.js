@@ -6,6 +6,7 @@ import { isConfined } from "../session.js";
 import { fill, h, newId } from "./dom.js";
 import { ZONE } from "./format.js";
 import { icon } from "./icon.js";
+import { name } from "./name.js";
 
 /** Each question adds an entry to the log, so one is not sent for every key. */
 const TYPING_PAUSE_MS = 100;
@@ -51,7 +52,8 @@ export function nameField(label, kind, attributes) {
     fill(list, [...options.values()]);
     if (kind !== "subject") return;
     for (const it of (await peopleCalled(contains)).slice(0, SUGGESTIONS)) {
-      options.set(it.subject, h("option", { value: it.subject, label: it.display_name }));
+      const label = name(it.display_name).textContent;
+      options.set(it.subject, h("option", { value: it.subject, label }));
     }
     fill(list, [...options.values()]);
   });

@@ -36,7 +36,7 @@ export function tupleFields(store, [user, relation, object], offered = () => tru
   const list = h("datalist", { id: newId() });
   const suggest = ({ definition }) => {
     const relations = relationsOf(definition).filter(offered);
-    const option = (it) => h("option", { value: it.relation }, `on a ${it.type}`);
+    const option = (it) => h("option", { value: it.relation }, `on a ${name(it.type).textContent}`);
     fill(list, relations.map(option));
   };
   get("model", { store }).then(suggest, () => {});
