@@ -141,6 +141,31 @@ async fn only_a_current_token_that_the_provider_signed_for_this_service_gets_in(
 }
 
 #[tokio::test]
+async fn a_token_that_names_another_purpose_does_not_get_in() {
+    let (provider, cluster) = Provider::start().await;
+    let key = Key::new("one");
+    provider.publish(&key);
+    for (kind, changed, gets_in) in [
+        ("JWT", json!({"typ": "Bearer"}), true),
+        ("application/at+JWT", json!({"token_use": "access"}), true),
+        ("logout+jwt", json!({}), false),
+        ("application/secevent+jwt", json!({"scope": "openid"}), false),
+        ("ID", json!({}), false),
+        ("JWT", json!({"events": {}}), false),
+        ("JWT", json!({"typ": "Refresh", "scope": "openid"}), false),
+        ("JWT", json!({"typ": "Offline"}), false),
+        ("JWT", json!({"token_use": "refresh_token"}), false),
+    ] {
+        let mut header = Header::new(Algorithm::ES256);
+        header.typ = Some(kind.to_owned());
+        let claims = provider.claims(changed);
+        let token = jsonwebtoken::encode(&header, &claims, &key.1).unwrap();
+        let expected = (!gets_in).then_some(ProblemKind::Unauthenticated);
+        assert_eq!(refusal(&cluster, &token).await, expected, "{kind} {claims}");
+    }
+}
+
+#[tokio::test]
 async fn a_sound_token_in_a_rare_form_gets_in_or_is_told_why_not() {
     let (provider, cluster) = Provider::start().await;
     let key = Key::new("twin");

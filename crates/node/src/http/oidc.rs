@@ -39,6 +39,7 @@ const MAX_DOCUMENT_BYTES: usize = 1 << 20;
 
 /// A burst of writes under one token pays for one signature.
 const TOKENS_REMEMBERED: usize = 1_024;
+const WITHDRAWN_KEYS_REMEMBERED: usize = 64;
 
 /// Which tokens to accept.
 #[derive(Clone, Debug)]
@@ -76,9 +77,12 @@ enum Source {
 }
 
 struct Keys {
+    /// When the fetch began.
     fetched: Instant,
     /// Keys of different kinds may share an id (RFC 7517, section 4.5).
     published: Vec<(Option<String>, DecodingKey)>,
+    /// The ids that earlier fetches found, and this one did not. The latest come first.
+    withdrawn: Vec<String>,
     verified: Mutex<HashMap<blake3::Hash, Actor>>,
 }
 
@@ -87,6 +91,15 @@ impl Keys {
     fn named(&self, id: &Option<String>) -> impl Iterator<Item = &DecodingKey> {
         let is_plain = id.is_none() && self.published.len() == 1;
         self.published.iter().filter(move |it| is_plain || it.0 == *id).map(|it| &it.1)
+    }
+
+    fn never_had(&self, id: &Option<String>) -> bool {
+        id.as_ref().is_some_and(|id| self.ids().all(|it| it != id))
+    }
+
+    /// Those published, and then those withdrawn.
+    fn ids(&self) -> impl Iterator<Item = &String> {
+        self.published.iter().flat_map(|it| &it.0).chain(&self.withdrawn)
     }
 }
 
@@ -132,7 +145,12 @@ impl Provider {
         let header = jsonwebtoken::decode_header(token).ok();
         let header = header.filter(|it| ALGORITHMS.contains(&it.alg));
         let header = header.ok_or_else(|| unreadable(token))?;
+        let arrived = Instant::now();
         let keys = self.keys_with(&header.kid).await?;
+        if keys.fetched < arrived && keys.never_had(&header.kid) && self.is_named_by(token) {
+            let detail = "the token's key is not among those last fetched from its issuer";
+            return Err(Problem::new(ProblemKind::Unavailable, detail));
+        }
         let hash = blake3::hash(token.as_bytes());
         if let Some(actor) = keys.verified.lock().get(&hash) {
             return Ok(actor.clone());
@@ -154,6 +172,12 @@ impl Provider {
         keys.verified.lock().get(&hash).cloned()
     }
 
+    /// Whether `token` claims to be this provider's, truly or not.
+    fn is_named_by(&self, token: &str) -> bool {
+        let unverified = jsonwebtoken::dangerous::insecure_decode::<Value>(token);
+        unverified.is_ok_and(|it| it.claims["iss"] == self.config.issuer)
+    }
+
     /// The expiry goes into the credential, to be judged again at each use.
     fn verify(&self, token: &str, key: &DecodingKey, algorithm: Algorithm) -> Option<Actor> {
         let mut rules = Validation::new(algorithm);
@@ -166,7 +190,8 @@ impl Provider {
         // Some providers spell it as a string.
         let verified = claims["email_verified"] == true || claims["email_verified"] == "true";
         let unverified = self.config.name_claim == "email" && !verified;
-        if unverified || is_id_token(&header, &claims, &self.config.audience) {
+        let is_id = is_id_token(&header, &claims, &self.config.audience);
+        if unverified || is_id || names_another_kind(&header, &claims) {
             return None;
         }
         let name = Name::new(claims[&self.config.name_claim].as_str()?).ok()?;
@@ -216,6 +241,7 @@ impl Provider {
         struct KeySet {
             keys: Vec<Value>,
         }
+        let fetched = Instant::now();
         let request = match &self.source {
             Source::Discovery(url) => {
                 let discovery: Discovery = Self::fetch(self.http.get(url.clone())).await?;
@@ -233,12 +259,12 @@ impl Provider {
         };
         let set: KeySet = Self::fetch(request).await?;
         // A key of a kind that is unknown here must not take the others with it.
-        let usable = set.keys.into_iter().filter_map(usable_key);
-        Ok(Keys {
-            fetched: Instant::now(),
-            published: usable.collect(),
-            verified: Mutex::default(),
-        })
+        let published: Vec<_> = set.keys.into_iter().filter_map(usable_key).collect();
+        let earlier = self.keys.lock().clone();
+        let is_gone = |id: &&String| published.iter().all(|it| it.0.as_ref() != Some(id));
+        let withdrawn = earlier.iter().flat_map(|it| it.ids()).filter(is_gone);
+        let withdrawn = withdrawn.take(WITHDRAWN_KEYS_REMEMBERED).cloned().collect();
+        Ok(Keys { fetched, published, withdrawn, verified: Mutex::default() })
     }
 
     async fn fetch<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, FetchError> {
@@ -275,18 +301,27 @@ fn usable_key(published: Value) -> Option<(Option<String>, DecodingKey)> {
     is_whole.then_some((jwk.common.key_id, key))
 }
 
+/// Whether a token says that it is for something else than calling an API.
+fn names_another_kind(header: &Header, claims: &Value) -> bool {
+    let kinds = [header.typ.as_deref(), claims["typ"].as_str(), claims["token_use"].as_str()];
+    let is_other = |kind: String| match kind.strip_suffix("+jwt") {
+        // RFC 8725, section 3.11.
+        Some(kind) => !kind.ends_with("at") && !kind.contains("access"),
+        None => ["id", "logout", "offline", "refresh"].contains(&kind.trim_end_matches("_token")),
+    };
+    // A logout token need have no type, but always has its events.
+    claims["events"].is_object() || kinds.into_iter().flatten().map(str::to_lowercase).any(is_other)
+}
+
 /// An ID token tells an application who signed in. It is passed around as no secret, and is no
 /// leave to call an API. Few providers mark access tokens as RFC 9068 asks, so this goes by the signs.
 fn is_id_token(header: &Header, claims: &Value, audience: &str) -> bool {
     let has_any = |names: &[&str]| names.iter().any(|name| !claims[name].is_null());
-    let says_id = ["typ", "token_use"]
-        .iter()
-        .any(|name| claims[name].as_str().is_some_and(|kind| kind.eq_ignore_ascii_case("id")));
     let says_access = has_any(&["scope", "scp"])
         || header.typ.as_deref().is_some_and(|kind| kind.to_ascii_lowercase().ends_with("at+jwt"));
     // An ID token's audience is the client that it was issued to.
     let looks_like_id = has_any(&["nonce"]) || claims["azp"] == audience;
-    says_id || has_any(&["at_hash", "c_hash"]) || (looks_like_id && !says_access)
+    has_any(&["at_hash", "c_hash"]) || (looks_like_id && !says_access)
 }
 
 #[cfg(test)]
@@ -304,7 +339,12 @@ mod tests {
         let provider = Provider::new(config).unwrap();
         let stranger = Some("unknown".to_owned());
         let published = [(None, DecodingKey::from_secret(&[7; 64]).unwrap())].into();
-        let keys = Keys { fetched: Instant::now(), published, verified: Mutex::default() };
+        let keys = Keys {
+            fetched: Instant::now(),
+            published,
+            withdrawn: Vec::new(),
+            verified: Mutex::default(),
+        };
         *provider.keys.lock() = Some(Arc::new(keys));
         sleep(KEYS_FRESH).await;
         provider.keys_with(&None).await.unwrap();
@@ -314,6 +354,30 @@ mod tests {
         let administrator = async { provider.keys_with(&None).await.map(|_| asked.elapsed()) };
         let (_, waited) = tokio::join!(biased; provider.keys_with(&stranger), administrator);
         assert_eq!(waited.unwrap(), Duration::ZERO);
+    }
+
+    #[tokio::test]
+    async fn a_key_is_called_false_only_by_a_fetch_that_began_after_its_token_came() {
+        use ProblemKind::{Unauthenticated, Unavailable};
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let issuer = format!("http://{}", listener.local_addr().unwrap());
+        let routes = axum::Router::new().fallback(axum::Json(serde_json::json!({"keys": []})));
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        let config =
+            ProviderConfig { issuer: "i".into(), audience: "a".into(), name_claim: "sub".into() };
+        let provider = Provider::with_keys_at(config, &issuer, None, None).unwrap();
+        // The header is {"alg":"ES256","kid":"new"}.
+        let verdict = async |claims: &str| {
+            let token = format!("eyJhbGciOiJFUzI1NiIsImtpZCI6Im5ldyJ9.{claims}.AAAA");
+            provider.identify(&token).await.unwrap_err().kind
+        };
+        // That is {"iss":"i"}.
+        let its_own = "eyJpc3MiOiJpIn0";
+        assert_eq!(verdict(its_own).await, Unauthenticated);
+
+        *provider.last_fetch.lock().await = Some(Instant::now() + KEYS_KEPT);
+        assert_eq!(verdict(its_own).await, Unavailable);
+        assert_eq!(verdict("e30").await, Unauthenticated);
     }
 
     #[test]
