@@ -181,7 +181,7 @@ pub struct StampedTuple {
 }
 
 /// `GET /stores/{store}/changes`.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReadChanges {
     /// Only the tuples whose objects have this type.
     #[serde(default, deserialize_with = "or_none", rename = "type")]

@@ -41,6 +41,9 @@ const POLL: Duration = Duration::from_millis(500);
 /// How often a migration that follows its source asks whether the cluster still has its history.
 const HISTORY_POLL: Duration = Duration::from_secs(2);
 
+/// How long a migration that is told to stop following waits to hear that it had caught up.
+const LAST_QUESTION: Duration = Duration::from_secs(10);
+
 /// Copy a store from a running OpenFGA: its id, its newest 64 models and its tuples
 ///
 /// The source is only read. Its tuples are kept in a temporary file until all have been. Its token, if it needs one, is taken from FGA_API_TOKEN.
@@ -114,11 +117,7 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
     let client = args.connection.client()?;
     let store = args.store.parse()?;
     let place = changes_from(Some(now - CLOCK_MARGIN))?;
-    let interrupted = interrupted()?;
-    let mut interrupted = pin!(async {
-        interrupted.await;
-        Err(anyhow!("interrupted"))
-    });
+    let mut interrupted = pin!(interrupted()?);
     // A namesake would stop every check and write that names the store which is in use.
     let name = args.name.unwrap_or(name);
     let advice =
@@ -139,7 +138,7 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
     };
     let copied = tokio::select! {
         copied = migration.copy() => copied,
-        interrupted = &mut interrupted => interrupted,
+        _ = &mut interrupted => Err(anyhow!("interrupted")),
     };
     if let Err(error) = copied {
         // Only in its own history, since a restore may bring back an earlier store with this id.
@@ -154,10 +153,11 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
     if !args.follow {
         return Ok(());
     }
+    let mut caught_up = migration.place.clone();
     tokio::select! {
-        failed = migration.follow(output) => failed,
+        failed = migration.follow(&mut caught_up, output) => failed,
         ended = until_history_ends(client.in_history(origin)) => ended,
-        interrupted = interrupted => interrupted,
+        _ = interrupted => migration.lacks_nothing(caught_up).await.context("interrupted"),
     }
     .context("the copy no longer follows its source")
 }
@@ -249,16 +249,29 @@ impl Migration {
         }
     }
 
-    /// Returns only if it fails.
-    async fn follow(&mut self, output: Output) -> Result<()> {
+    /// Returns only if it fails. All the changes before `caught_up` are in force.
+    async fn follow(&mut self, caught_up: &mut ReadChanges, output: Output) -> Result<()> {
         loop {
             let shown = self.tally;
             tokio::time::sleep(POLL).await;
             self.catch_up().await?;
+            caught_up.clone_from(&self.place);
             if self.tally != shown {
                 output.confirm(&self.tally, describe(self.tally));
             }
         }
+    }
+
+    /// Fails unless the source says that it has nothing more to copy.
+    async fn lacks_nothing(&self, mut caught_up: ReadChanges) -> Result<()> {
+        let asking = async {
+            let changes = self.source.next_changes(&mut caught_up).await?;
+            let models = self.source.models_after(self.newest.as_ref()).await?;
+            ensure!(changes.is_empty() && models.is_empty(), "it had not caught up");
+            Ok(())
+        };
+        let silent = "the source did not say in time whether it had caught up";
+        tokio::time::timeout(LAST_QUESTION, asking).await.context(silent)?
     }
 
     /// Copies the tuples that have changed since the last time.
