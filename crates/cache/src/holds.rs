@@ -8,6 +8,7 @@
 
 mod desk;
 mod leftovers;
+mod parking;
 mod sift;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
@@ -62,7 +63,7 @@ impl Hold {
     }
 }
 
-/// One incarnation's holds. They end with it.
+/// One incarnation's holds. They end with it, unless they are [parked](Self::park).
 pub(crate) struct Holds {
     desk: Desk,
     /// Whether there is anything to attend to. A cache without holds looks at nothing else.
@@ -81,6 +82,8 @@ pub(crate) struct Holds {
     checking: Vec<Blame>,
     position: Position,
     covered_until: Moment,
+    /// That of the incarnation which parked them.
+    inherited_cover: Moment,
     has_lapsed: bool,
     has_writer: bool,
     needed_at: Moment,
@@ -89,7 +92,7 @@ pub(crate) struct Holds {
 }
 
 impl Holds {
-    pub(crate) fn new(desk: Desk, door: Door, position: Position) -> Self {
+    fn new(desk: Desk, door: Door, position: Position) -> Self {
         desk.open(door);
         desk.leftovers().sweep();
         desk.leftovers().begin_at(position);
@@ -107,6 +110,7 @@ impl Holds {
             checking: Vec::new(),
             position,
             covered_until: Moment::ZERO,
+            inherited_cover: Moment::ZERO,
             has_lapsed: false,
             has_writer: true,
             needed_at: Moment::ZERO,
@@ -179,6 +183,11 @@ impl Holds {
         self.watchlist = Some(watchlist);
         let now = boottime();
         self.checking.drain(..).for_each(|blame| replica.count_hold(now, blame, Closing::Checked));
+        self.revoke_fallen(fallen, replica);
+    }
+
+    fn revoke_fallen(&mut self, fallen: Vec<Fallen>, replica: &mut Replica) {
+        let now = boottime();
         for Fallen { id, blame, reason, has_expired } in fallen {
             // The write waits for an abandoned hold only as long as for any other.
             if let Some(hold) = self.holds.get_mut(&id)
@@ -223,7 +232,7 @@ impl Holds {
         if now >= self.covered_until + GRACE_PERIOD && !self.has_lapsed {
             self.revoke_all(now);
         }
-        self.covered_until = replica.holds_covered_until();
+        self.covered_until = replica.holds_covered_until().max(self.inherited_cover);
         self.has_lapsed = now >= self.covered_until + GRACE_PERIOD;
         self.run_timers(now, replica);
         self.has_writer = writer.is_some();

@@ -11,6 +11,7 @@ use inforce_protocol::{Blame, HOLDS_CURRENT_FOR, Moment, Position};
 use tokio::sync::{mpsc, oneshot};
 
 use super::leftovers::Leftovers;
+use super::parking::Parked;
 use crate::inbox::Door;
 
 /// Why a hold was revoked.
@@ -105,6 +106,7 @@ struct Shared {
     /// There is none between two incarnations.
     queue: Mutex<Option<(Door, Vec<Request>)>>,
     leftovers: Mutex<Leftovers>,
+    parked: Mutex<Option<Parked>>,
     position: AtomicU64,
     covered_until: AtomicU64,
     standing: AtomicU64,
@@ -187,6 +189,17 @@ impl Desk {
 
     pub(super) fn open(&self, door: Door) {
         *self.queue() = Some((door, Vec::new()));
+    }
+
+    /// Keeps the requests that have been left so far.
+    pub(super) fn change_door(&self, door: Door) {
+        let mut queue = self.queue();
+        door.ring();
+        *queue = Some((door, queue.take().map(|(_, requests)| requests).unwrap_or_default()));
+    }
+
+    pub(super) fn parked(&self) -> MutexGuard<'_, Option<Parked>> {
+        self.0.parked.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(super) fn close(&self) {

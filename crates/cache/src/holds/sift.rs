@@ -131,7 +131,7 @@ impl Sifting {
 }
 
 /// Why a hold ends at the writer's position, if it does.
-fn judge(
+pub(super) fn judge(
     watchlist: &mut Watchlist,
     writer: &Writer,
     id: u64,

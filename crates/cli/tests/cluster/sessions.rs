@@ -497,11 +497,35 @@ async fn a_session_that_outlasts_a_reload_counts_until_it_is_confirmed() {
 }
 
 #[tokio::test]
+async fn a_change_of_binding_spares_a_scoped_servers_other_sessions_if_no_entry_is_beside_it() {
+    let cluster = scoped_cafe().await;
+    let mut rounds = 0..;
+    eventually("a reload is quick, and finds only that entry", async || {
+        let round = rounds.next().unwrap();
+        let write =
+            async |id: &str, change| write(&cluster, 0, &format!("{id}-{round}"), change).await;
+        write("open", json!({"op": "bind_groups", "store": "cafe", "relation": "member"})).await;
+        write("hired", change("grant", "bo")).await;
+        let other = hold(&cluster, 0, "bo read ward/4").await;
+        let own = hold(&cluster, 0, "user:ana member group:staff cafe").await;
+        let unbind = write("closed", json!({"op": "bind_groups", "store": "cafe"}));
+        let (closed, own) = tokio::join!(unbind, own.obey());
+        let (fired, other) = tokio::join!(write("fired", change("revoke", "bo")), other.obey());
+        [own, other]
+            == [closed, fired].map(|it| (it["position"].as_u64().unwrap(), HoldReason::Denied))
+    })
+    .await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "the reload has ended it")]
-async fn known_issue_an_unbinding_ends_a_scoped_servers_other_sessions() {
+async fn known_issue_an_unbinding_amid_other_writes_ends_a_scoped_servers_other_sessions() {
     let cluster = scoped_cafe().await;
     let mut other = hold(&cluster, 0, "bo read ward/4").await;
+    cluster.server(0).freeze();
     write(&cluster, 0, "closed", json!({"op": "bind_groups", "store": "cafe"})).await;
+    write(&cluster, 0, "hired", change("grant", "cy")).await;
+    cluster.server(0).thaw();
     write(&cluster, 0, "fired", change("revoke", "bo")).await;
     assert_eq!(other.revoked().await.1, HoldReason::Denied, "the reload has ended it");
 }
@@ -554,4 +578,22 @@ async fn a_later_block_counts_a_stuck_session_and_a_later_tuple_does_not() {
         cluster.inforce(line).run().await.ended(3, "1 session may still be open");
     }
     run(&cluster, &[&format!("grant {nurse}")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "no receipt counts the session")]
+async fn known_issue_a_stuck_session_on_a_server_that_stays_cut_off_is_in_no_receipt() {
+    let cluster = cluster(1, 0).await;
+    run(&cluster, &["grant ana read ward/4"]).await;
+    let mut stuck = hold(&cluster, 0, "ana read ward/4").await;
+    cluster.network.set_where(|from, to| [from, to].contains(&"server-1"), Flow::Cut);
+    stuck.revoked().await;
+    let mut ids = 0..;
+    eventually("the server is off the rolls", async || {
+        let id = ids.next().unwrap().to_string();
+        write(&cluster, 0, &id, change("grant", "bo")).await["holds"] == counts(0, 0)
+    })
+    .await;
+    let receipt = write(&cluster, 0, "fired", change("revoke", "ana")).await;
+    assert_eq!(receipt["holds"]["unconfirmed"], 1, "no receipt counts the session");
 }

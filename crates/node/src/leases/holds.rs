@@ -82,8 +82,8 @@ impl Leases {
         }
     }
 
-    /// A server whose scope has just changed has revoked all its holds and left, and so sends no
-    /// tally (O2). This gives their sessions all the time that any can have.
+    /// A server whose scope has just changed has left, and so is unheard (O2).
+    /// This gives its sessions all the time that any can have.
     pub(crate) async fn await_rescoped_holds(&self, deadline: Instant) {
         let has_scopes = !self.cluster.membership.borrow().scopes.is_empty();
         if has_scopes {
