@@ -8,6 +8,8 @@ State: open.
 
 **Fix, in part.** From the third edition on, `active: true` reactivates every administrator who is that user and no other, unless her name is or was a user's.
 
-**What remains.** The first way. A token says only `Bo`, and the provider may have given that name to somebody else before it sends the new user. Ignoring the old name's deactivation would give that newcomer her rights. Appoint her under her new name, or under her `externalId`.
+**What remains.** The first way. For a sign-in, [no design can mend it](../undecidable-cases.md#requests-and-rights). Appoint her under her new name, or under her `externalId`.
+
+Her API tokens could be told from a newcomer's, but we built nothing for them. They would have to ignore the old name's deactivation. That is the same fact as `join Bo scim/deactivated`, by which an operator locks her out, and which would then succeed and leave her in.
 
 **Test.** `an_administrator_under_an_external_id_comes_back_with_her_user` and `known_issue_a_rename_locks_out_an_administrator_who_is_spelt_like_the_old_name`, in the state.

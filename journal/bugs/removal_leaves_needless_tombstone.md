@@ -1,6 +1,6 @@
 # A block on a group can deny somebody whom the provider took out of it earlier
 
-State: open.
+State: mended, as far as [any design can](../undecidable-cases.md#requests-and-rights).
 
 **How it showed.** An independent tester of the fixes found it. The nurses were in a team that the model could block. The provider took Ana out of the nurses, and a later block on them denied her. The same happens with any group once a supplied relation can block groups.
 
@@ -10,4 +10,4 @@ State: open.
 
 **What remains.** No node can tell whether a row blocked the group before the removal, or only after it: the links of a later check are the same. Without the tombstone the first case gives access, and with it the second only withholds some. `inforce store tombstones` lists the tombstones, which an administrator can delete.
 
-**Test.** `a_removal_from_a_group_in_a_team_leaves_a_tombstone_only_if_the_team_is_blocked` and `known_issue_a_removal_from_a_group_that_rows_could_block_leaves_a_tombstone`, in the state.
+**Test.** `a_removal_from_a_group_in_a_team_leaves_a_tombstone_only_if_the_team_is_blocked` and `a_removal_from_a_group_that_rows_could_block_leaves_a_tombstone`, in the state.
