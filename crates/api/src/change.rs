@@ -10,8 +10,8 @@ use crate::{BadText, ModelJson, Name, StoreName, Ulid, bounded};
 /// The most actions that one `define_role` may list.
 pub const MAX_ROLE_ACTIONS: usize = 10_000;
 
-/// The most users of one [`Change::AddPeople`].
-pub const MAX_PEOPLE: usize = 1_000;
+/// The most users of one [`Change::AddPeople`]. A long name with a capital takes 500 edges.
+pub const MAX_PEOPLE: usize = 250;
 
 /// Who may do what to which resource: a row of a grants file, or what a check asks.
 #[derive(

@@ -1,7 +1,8 @@
 //! Requests that once broke their budget, written out so that they outlive changes to the generator.
 
 use inforce_api::{
-    Change, DEACTIVATED, Grant, MAX_CHANGES, MAX_ROLE_ACTIONS, MAX_SCOPES, Safeguard, WriteRequest,
+    Change, DEACTIVATED, Grant, MAX_CHANGES, MAX_PEOPLE, MAX_ROLE_ACTIONS, MAX_SCOPES, Safeguard,
+    WriteRequest,
 };
 use inforce_rights::{Actor, Credential};
 use inforce_scim::{Directory, Kind, Operation};
@@ -175,4 +176,18 @@ fn a_safeguard_refuses_an_offboarding_from_very_many_groups_before_it_reads_them
     let request =
         WriteRequest { refuse: [Safeguard::LiftsLockout].into(), ..WriteRequest::new(changes) };
     assert!(!runner.write("a guarded offboarding", &Actor::root(), &request));
+}
+
+#[test]
+fn the_most_people_are_added_within_the_budget() {
+    let mut runner = Runner::new();
+    let family = Family { length: 80, ..USERS };
+    let users = Vec::from_iter((0..MAX_PEOPLE).map(|n| family.scim_name(n).to_uppercase()));
+    write(
+        &mut runner,
+        (0..MAX_PEOPLE).map(|n| Grant { subject: family.name(n), ..grant_on(0) }.grant()),
+    );
+    for what in ["new people", "the same people"] {
+        assert!(send(&mut runner, what, [json!({"op": "add_people", "users": users})]));
+    }
 }

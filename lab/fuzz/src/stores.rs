@@ -18,7 +18,9 @@ pub(crate) fn fuzz(runner: &mut Runner, seed: u64, requests: usize, scale: usize
     for _ in 0..requests {
         if runner.node.ledger().pin().store("s").is_err() {
             assert!(send(runner, "a store", [json!({"op": "create_store", "name": "s"})]));
+            assert!(send(runner, "closing", [json!({"op": "close_store", "store": "s"})]));
             write_model(runner, "plain");
+            assert!(send(runner, "opening", [json!({"op": "open_store", "store": "s"})]));
         }
         match random.random_range(0..20) {
             0 => assert!(send(runner, "a deletion", [json!({"op": "delete_store", "store": "s"})])),

@@ -2,6 +2,7 @@
 
 use anyhow::{Context as _, Result, ensure};
 use inforce_api::Change;
+use inforce_index::relate::Unanswerable;
 use serde_json::json;
 
 use super::Scene;
@@ -31,7 +32,13 @@ impl Scene<'_> {
         let mut source = self.after.world.clone();
         let mut copy = Product::new(source.now_ms);
         let checks = Vec::from_iter(source.checks().filter(|&it| is_copied(it)));
+        let mut is_closed = false;
         for line in lines {
+            match line {
+                Change::CloseStore { .. } => is_closed = true,
+                Change::OpenStore { .. } => is_closed = false,
+                _ => {}
+            }
             let text = json!(line);
             // An import has to stop at a block that no model admits, as the step itself has found.
             if let Err(why) = copy.write(vec![line]) {
@@ -39,6 +46,13 @@ impl Scene<'_> {
                 break;
             }
             self.allows_no_more(&mut copy, &source, &checks).with_context(|| format!("{text}"))?;
+            for &check in checks.iter().filter(|it| is_closed && !it.is_pinned()).take(1) {
+                let answer = copy.check(check, Context::Full);
+                ensure!(
+                    answer == Err(Unanswerable::NoModel),
+                    "{check} gives {answer:?} after {text}"
+                );
+            }
         }
         source.pass(WAIT_MINUTES as u64 * 60_000);
         copy.node.machine.now_ms = source.now_ms;

@@ -51,6 +51,12 @@ impl Scene<'_> {
             let by_wildcard = has(&ids.allowed, "*")
                 && !has(&ids.excluded, entity.id())
                 && !self.after.world.is_locked_out(entity.plain());
+            let is_person = self.after.world.people.contains(&entity);
+            ensure!(
+                has(&ids.excluded_in_any_case, entity.id())
+                    == (is_person && has(&ids.excluded, entity.id())),
+                "{ids:?} is untrue of the other spellings in {check}"
+            );
             let is_listed = by_wildcard || has(&ids.allowed, entity.id());
             ensure!(
                 check.is_trivial() || is_listed == self.after.allowed.contains(&check),
