@@ -183,10 +183,10 @@ async fn an_import_ends_no_block_sooner_and_any_other_write_that_does_is_unverif
         ("di", None),
         ("bo", Some(SOON)),
         ("di", Some(PAST)),
-        ("eve", Some(PAST)),
         ("fay", Some(SOON)),
     ];
     import(&old).await.ended(0, "left out");
+    import(&[("eve", Some(PAST))]).await.ended(3, "not verified");
     let kept = json!([
         ["user:ana", null],
         ["user:bo", null],

@@ -60,6 +60,13 @@ pub(super) fn claims(state: &Overlay<'_>, batch: &Preview<'_>, ops: &[Op<'_>]) -
         if steps.is_empty() && matches!(op, Op::DeleteTuple { .. }) {
             claims.push(Claim::new(state, change, Intent::NoSuchTuple));
         }
+        // A block whose time has passed keeps nobody out.
+        if let Op::WriteTuple { tuple, expires_unix_ms: Some(_), tombstone: false, .. } = *op
+            && steps.last().is_some_and(|it| it.outcome.is_none())
+            && state.is_block(tuple)
+        {
+            claims.push(Claim::new(state, change, Intent::Unknowable));
+        }
         claims.extend(respelled(state, op).into_iter().map(|it| Claim::new(state, change, it)));
     }
     for &(change, subject) in &batch.offboarded {

@@ -193,6 +193,12 @@ impl Scene<'_> {
             Change::UnsetParent(link) => has_typed_name(link, &world.parents),
             Change::Leave(link) => has_typed_name(link, &world.memberships) || in_any_store(),
             Change::Revoke(_) | Change::RevokeAll(_) => in_any_store(),
+            Change::WriteTuple(new)
+                if new.lifetime.end(world.now_ms).is_some_and(|end| end <= world.now_ms)
+                    && world.stores[&new.store].can_deny(new.tuple) =>
+            {
+                true
+            }
             // A tombstone of a membership is cleared in every bound store.
             Change::DeleteTuple(store, tuple)
                 if world.stores[&store].is_bound && Label::of(tuple).is_membership() =>

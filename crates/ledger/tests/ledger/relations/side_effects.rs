@@ -1,6 +1,7 @@
 //! Receipts of requests that mean to keep somebody out, and may do the opposite.
 
 use inforce_api::WriteVerdict::{self, AccessRemains, Unverified, Verified};
+use inforce_api::time;
 use serde_json::{Value, json};
 
 use super::naive::Model;
@@ -82,6 +83,19 @@ fn what_may_lift_a_block_on_rows_is_unverified() {
         node.send(json!([supply("supply")])).unwrap();
         let receipt = node.receipt(json!([request]));
         assert_eq!((receipt.verdict(), receipt.now_allowed.len()), (Unverified, 1), "{request}");
+    }
+}
+
+#[test]
+fn a_block_whose_time_has_passed_is_unverified() {
+    let mut node = clinic(&Model::parse(&CLINIC).json(), &["user:ana treats chart:1"]);
+    node.now_ms += 2_000;
+    for (end, expected) in
+        [(node.now_ms - 1_000, (Unverified, true)), (node.now_ms + 1_000, (Verified, false))]
+    {
+        let mut block = change("write_tuple", "user:ana blocked chart:1");
+        block["expires_at"] = json!(time(end));
+        assert_eq!(outcome(&mut node, block), expected);
     }
 }
 
