@@ -6,7 +6,7 @@ State: mended.
 
 **Cause.** The search asked only about the spelling that a tuple or a membership had.
 
-**Fix.** Whomever a link, a block on a userset or a tuple that can deny bears on, the search asks about each of her spellings that facts mention. Any other spelling has no more access than those.
+**Fix.** Whomever a link, a block on a userset or a tuple that can deny bears on, the search asks about each of her spellings that facts mention. Any other spelling has no more access than those. A block on one spelling is no longer said to have been meant for another, which it reaches too.
 
 **Test.** The ledger's `a_block_or_its_end_is_judged_for_every_spelling_of_its_user`.
 

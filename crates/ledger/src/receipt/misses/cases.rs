@@ -4,7 +4,7 @@
 
 use foldhash::HashSet;
 use inforce_api::{Change, Name, Receipt};
-use inforce_index::{Relation, Space};
+use inforce_index::{Edge, Relation, Space};
 use inforce_model::{Tuple, spellings};
 
 use super::{Search, Target, leaving};
@@ -123,7 +123,7 @@ impl Search<'_> {
         self.missing_block(TupleKey { user: &spellings(other).nth(1)?, ..key })
     }
 
-    /// The change that writes `key`, if that is a block which the store lacks.
+    /// The change that writes `key`, if that is a block which the store has for no spelling of its user.
     pub(super) fn missing_block(&self, key: TupleKey<'_>) -> Option<Change> {
         let state = self.state;
         let store = state.stores.find(key.store)?;
@@ -133,7 +133,11 @@ impl Search<'_> {
         let [user, relation, object] =
             [key.user, key.relation, key.object].map(|it| Name::new(it).ok());
         let names = [user?, relation?, object?];
-        (state.stores.label_in(store, label).is_block() && !state.contains(edge))
+        let mut others =
+            state.other_spellings(edge.from).filter(|_| edge.relation == Relation::Objects);
+        let is_blocked =
+            state.contains(edge) || others.any(|from| state.contains(Edge { from, ..edge }));
+        (state.stores.label_in(store, label).is_block() && !is_blocked)
             .then(|| Change::write_tuple(state.stores.name_for(store), names, None))
     }
 }
