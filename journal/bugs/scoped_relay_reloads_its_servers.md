@@ -6,6 +6,8 @@ State: open.
 
 **Cause.** The relay no longer has the log that they need. A cache reloads once its site's relays have said so, without asking the nodes.
 
-**Fix.** None was tried.
+On real processes it showed for 4 changes of binding out of 4, and each ended the server's held session.
+
+**Fix.** None was built. A cache that was served within the last second could ask its lifeline's node before it reloads, which `Homes::compacted` now leaves out.
 
 **Test.** `known_issue_a_cache_reloads_when_only_its_sites_relays_lack_the_log`, in the protocol's `failures/sites.rs`.

@@ -15,7 +15,7 @@ use inforce_api::{
     MAX_CLOSE_WITHIN_MS, Problem, ProblemKind,
 };
 use inforce_cache::holds::{Asks, Desk, HoldError, HoldTerms, MAX_HOLDS, RevokeReason, Taken};
-use inforce_http::{Failures, Scrape};
+use inforce_http::{Charge, Failures, Payer, Scrape};
 use inforce_worker::Question;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -76,8 +76,16 @@ pub(crate) async fn take(State(api): Shared, _: Caller, body: Body) -> Result<Re
     }
 
     let close_within = Duration::from_millis(close_within_ms.into());
-    let terms =
-        HoldTerms { stream, is_shared: own.is_none(), events: Some(events), tag, close_within };
+    let payer = Charge::current().map(|it| it.payer());
+    let process = if let Some(Payer::Process(id)) = payer { Some(id) } else { None };
+    let terms = HoldTerms {
+        stream,
+        is_shared: own.is_none(),
+        process,
+        events: Some(events),
+        tag,
+        close_within,
+    };
     let patience = wait.unwrap_or_default().max(COVER_TIMEOUT);
     let taken = timeout(patience, api.holds.take(held, terms)).await;
     let Taken { hold, position } = taken.unwrap_or(Err(HoldError::NotCurrent)).map_err(problem)?;

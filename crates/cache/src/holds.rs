@@ -23,6 +23,7 @@ use inforce_protocol::{Blame, GRACE_PERIOD, HOLDS_CURRENT_FOR, Moment, Position,
 
 pub use self::desk::{Desk, HoldError, HoldTerms, Revocation, RevokeReason, Taken};
 use self::desk::{Request, Taking};
+use self::leftovers::Owner;
 pub(crate) use self::sift::Sifting;
 use self::sift::{Fallen, Loan};
 use crate::inbox::Door;
@@ -59,7 +60,7 @@ struct Hold {
 impl Hold {
     /// L7: the removals after `since` answer for this revoked hold, until it is confirmed.
     fn leave_over(&self, id: u64, since: Position, desk: &Desk) {
-        desk.leftovers().add(id, self.subject, since, self.terms.events.clone());
+        desk.leftovers().add(id, self.subject, since, Owner::of(&self.terms));
     }
 }
 

@@ -54,6 +54,8 @@ pub struct HoldTerms {
     pub stream: u64,
     /// Whether that stream lasts as long as the application, and not only as this hold.
     pub is_shared: bool,
+    /// The process that has taken it, if the kernel names it.
+    pub process: Option<i32>,
     /// Takes its revocation, and is dropped after that unless the stream is shared.
     pub events: Option<mpsc::UnboundedSender<Revocation>>,
     /// The application's own number for it.

@@ -4,11 +4,15 @@
 //! are, and they decide which writes that concerns.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
+use inforce_index::boottime;
 use inforce_protocol::{LEFTOVERS_REPEATED_EVERY, Leftover, Moment, Position, SubjectHash};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::Revocation;
+use super::{HoldTerms, Revocation};
 
 /// A relay takes only so many messages from a server. Further sessions count as anybody's.
 const MOST_NAMED: usize = 100;
@@ -16,6 +20,8 @@ const MOST_GROUPS: usize = MOST_NAMED + 20;
 
 /// With so many, every removal is in doubt already.
 const MOST_SESSIONS: usize = 10_000;
+
+const UNKNOWN_OWNER_LASTS: Duration = Duration::from_secs(3_600);
 
 /// The sessions that one message tells of.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,13 +32,37 @@ struct Group {
 
 struct Session {
     group: Group,
-    /// The stream of its whole process, if it has one. All of that stream's sessions end with it.
-    stream: Option<UnboundedSender<Revocation>>,
+    owner: Owner,
 }
 
-impl Session {
-    fn has_ended(&self) -> bool {
-        self.stream.as_ref().is_some_and(UnboundedSender::is_closed)
+/// What shows that a session's application has gone, and so will confirm nothing.
+pub(super) enum Owner {
+    /// All of a shared stream's sessions end with it.
+    Stream(UnboundedSender<Revocation>),
+    Process(Pid),
+    /// Nothing does, so it counts until then.
+    Unknown(Moment),
+}
+
+impl Owner {
+    /// That of a hold which has been revoked.
+    pub(super) fn of(terms: &HoldTerms) -> Self {
+        let process = terms.process.and_then(Pid::from_raw).map(Self::Process);
+        let known = terms.events.clone().map(Self::Stream).or(process);
+        known.unwrap_or_else(|| Self::Unknown(boottime() + UNKNOWN_OWNER_LASTS))
+    }
+
+    fn has_hung_up(&self) -> bool {
+        matches!(self, Self::Stream(stream) if stream.is_closed())
+    }
+
+    /// This may take a system call.
+    fn has_gone(&self, now: Moment) -> bool {
+        match *self {
+            Self::Stream(_) => self.has_hung_up(),
+            Self::Process(id) => test_kill_process(id) == Err(Errno::SRCH),
+            Self::Unknown(until) => now >= until,
+        }
     }
 }
 
@@ -67,15 +97,9 @@ impl Leftovers {
     }
 
     /// Notes the session of `hold`, unless that is known.
-    pub(super) fn add(
-        &mut self,
-        hold: u64,
-        subject: SubjectHash,
-        since: Position,
-        stream: Option<UnboundedSender<Revocation>>,
-    ) {
-        let session = Session { group: self.group_for(subject, since), stream };
-        let is_new = !self.sessions.contains_key(&hold) && !session.has_ended();
+    pub(super) fn add(&mut self, hold: u64, subject: SubjectHash, since: Position, owner: Owner) {
+        let session = Session { group: self.group_for(subject, since), owner };
+        let is_new = !self.sessions.contains_key(&hold) && !session.owner.has_hung_up();
         if is_new && self.sessions.len() < MOST_SESSIONS {
             *self.groups.entry(session.group).or_default() += 1;
             self.changed.insert(session.group);
@@ -105,7 +129,11 @@ impl Leftovers {
 
     /// Call it when a stream has ended.
     pub(super) fn sweep(&mut self) {
-        let ended = self.sessions.iter().filter(|(_, it)| it.has_ended());
+        self.remove_if(Owner::has_hung_up);
+    }
+
+    fn remove_if(&mut self, has_ended: impl Fn(&Owner) -> bool) {
+        let ended = self.sessions.iter().filter(|(_, it)| has_ended(&it.owner));
         for hold in Vec::from_iter(ended.map(|(&hold, _)| hold)) {
             self.remove(hold);
         }
@@ -125,6 +153,7 @@ impl Leftovers {
     pub(super) fn take_news(&mut self, now: Moment) -> impl Iterator<Item = Leftover> {
         if now >= self.repeat_at {
             self.repeat_at = now + LEFTOVERS_REPEATED_EVERY;
+            self.remove_if(|owner| owner.has_gone(now));
             self.changed.extend(self.groups.keys());
         }
         self.version += u64::from(!self.changed.is_empty());
@@ -142,6 +171,8 @@ impl Leftovers {
 mod tests {
     use super::*;
 
+    const STAYS: Owner = Owner::Unknown(Moment(u64::MAX));
+
     fn told(leftovers: &mut Leftovers, now: Moment) -> Vec<u32> {
         leftovers.take_news(now).map(|it| it.sessions).collect()
     }
@@ -150,8 +181,8 @@ mod tests {
     fn a_session_is_told_of_again_until_it_is_confirmed_or_its_process_has_gone() {
         let mut leftovers = Leftovers::default();
         let (stream, listener) = tokio::sync::mpsc::unbounded_channel();
-        for (hold, stream) in [(1, None), (1, None), (2, Some(stream))] {
-            leftovers.add(hold, SubjectHash::of("ana"), Position(5), stream);
+        for (hold, owner) in [(1, STAYS), (1, STAYS), (2, Owner::Stream(stream))] {
+            leftovers.add(hold, SubjectHash::of("ana"), Position(5), owner);
         }
         assert_eq!(told(&mut leftovers, Moment::ZERO), [2]);
         assert!(told(&mut leftovers, Moment::ZERO).is_empty());
@@ -166,10 +197,23 @@ mod tests {
     }
 
     #[test]
+    fn a_session_without_a_stream_ends_with_its_process_or_else_in_time() {
+        let mut leftovers = Leftovers::default();
+        // No process has so high an id.
+        let gone = Owner::Process(Pid::from_raw(i32::MAX).unwrap());
+        let owners = [Owner::Process(rustix::process::getpid()), gone, Owner::Unknown(Moment(1))];
+        for (hold, owner) in (0..).zip(owners) {
+            leftovers.add(hold, SubjectHash::of("ana"), Position(5), owner);
+        }
+        assert_eq!(told(&mut leftovers, Moment::ZERO), [2]);
+        assert_eq!(told(&mut leftovers, Moment::ZERO + LEFTOVERS_REPEATED_EVERY), [1]);
+    }
+
+    #[test]
     fn very_many_sessions_take_few_messages_and_count_as_anybodys() {
         let mut leftovers = Leftovers::default();
         for nth in 0..5_000 {
-            leftovers.add(nth, SubjectHash::of(&nth.to_string()), Position(nth), None);
+            leftovers.add(nth, SubjectHash::of(&nth.to_string()), Position(nth), STAYS);
         }
         let news = Vec::from_iter(leftovers.take_news(Moment::ZERO));
         assert_eq!(news.len(), MOST_GROUPS);
@@ -180,7 +224,7 @@ mod tests {
     #[test]
     fn after_a_restore_every_new_write_is_later_than_the_session() {
         let mut leftovers = Leftovers::default();
-        leftovers.add(1, SubjectHash::of("ana"), Position(50), None);
+        leftovers.add(1, SubjectHash::of("ana"), Position(50), STAYS);
         leftovers.begin_at(Position(7));
         let news = leftovers.take_news(Moment::ZERO).map(|it| (it.since.0, it.sessions));
         assert_eq!(Vec::from_iter(news), [(7, 1), (50, 0)]);

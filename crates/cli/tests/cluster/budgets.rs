@@ -234,7 +234,7 @@ async fn the_items_of_an_authzen_batch_share_its_context() {
         eventually("the batch is answered", is_answered).await;
         peaks.push(peak_bytes(&cluster.server(0)));
     }
-    assert!(peaks[1] < peaks[0] + 40 * MIB, "{peaks:?}");
+    assert!(peaks[1] < peaks[0] + 24 * MIB, "{peaks:?}");
 }
 
 fn bulky(row: usize) -> Change {
