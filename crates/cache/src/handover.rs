@@ -2,7 +2,7 @@
 
 use inforce_index::machine::HostWatch;
 use inforce_index::{Predecessor, RESTART_WAIT, boottime};
-use inforce_protocol::{Moment, NodeAddress};
+use inforce_protocol::{Moment, NodeAddress, Token};
 
 use crate::Config;
 use crate::records::Records;
@@ -15,6 +15,8 @@ pub(crate) struct Handover {
     pub(crate) host_watch: HostWatch,
     pub(crate) records: Records,
     pub(crate) suppliers: Suppliers,
+    /// The last snapshot that was downloaded, for as long as only a later one could help.
+    pub(crate) downloaded: Option<Token>,
     /// The last region, if its checks wait for the next.
     pub(crate) predecessor: Option<Predecessor>,
 }
@@ -28,6 +30,7 @@ impl Handover {
             host_watch: HostWatch::default(),
             records,
             suppliers: Suppliers::new(config.dialer.credentials().clone()),
+            downloaded: None,
             predecessor: None,
         }
     }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use inforce_link::{Dialer, Link, LinkError, Purpose};
-use inforce_protocol::{FromFeeder, Head, Origin, ToFeeder};
+use inforce_protocol::{FromFeeder, Head, Origin, ToFeeder, Token};
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -34,7 +34,8 @@ const PARTS_AHEAD: usize = 16;
 const LOG_ONE_IN: u32 = 32;
 
 /// A cache turns to the nodes once none of its site's relays has taken a link for this long. One that
-/// has no state and reaches no node does not count. If all prove to be revoked, it turns at once.
+/// has no state and reaches no node does not count, nor one whose state is outdated. If all prove to be
+/// revoked, it turns at once.
 const SITE_GONE_AFTER: Duration = Duration::from_secs(2);
 
 /// Or once they have sent no snapshot for this long. Before that they may be loading their own, over a
@@ -51,6 +52,8 @@ enum Failure {
     NoSnapshot,
     #[error("it has no state, and reaches no node")]
     Stranded,
+    #[error("its state is no newer than one that has proved too old")]
+    Outdated,
     #[error(
         "it knows of no scope for this server that is within its own: see `inforce cert scope`"
     )]
@@ -77,6 +80,8 @@ pub struct Download<'a> {
     pub path: Option<&'a Path>,
     /// Where to pass the snapshot on to caches that load at the same time, if at all.
     pub share: Option<SocketAddr>,
+    /// The last snapshot, if the log could not be followed from it. A relay that is cut off has no later one.
+    pub outdated: Option<Token>,
 }
 
 impl Download<'_> {
@@ -108,7 +113,8 @@ impl Download<'_> {
                 }
                 let frames = self.ask(link, sharer.as_ref(), records).await?;
                 dials = HedgedDials::default();
-                let loaded = load(frames, self, records).await;
+                let outdated = self.outdated.filter(|_| upstream.site.is_some());
+                let loaded = load(frames, Self { outdated, ..self }, records).await;
                 // A peer may have caused a failure, so any retry downloads without one.
                 sharer = None;
                 loaded
@@ -121,7 +127,7 @@ impl Download<'_> {
             if matches!(error, Failure::Contested(..) | Failure::Replaced(..) | Failure::Uncovered)
             {
                 nodes_spared_until = began;
-            } else if matches!(error, Failure::Stranded) {
+            } else if matches!(error, Failure::Stranded | Failure::Outdated) {
                 nodes_spared_until = spared_before;
             } else if matches!(error, Failure::Link(LinkError::Revoked))
                 && unrevoked.remove(upstream)
@@ -196,6 +202,11 @@ async fn load(
     }
     // The sharer's port is already open, so revoked certificates must be refused from now on.
     download.dialer.credentials().revoke(&head.membership.revoked);
+    let is_as_old =
+        |it: Token| it.origin == head.history.origin() && it.position >= head.history.position();
+    if download.outdated.is_some_and(is_as_old) {
+        return Err(Failure::Outdated);
+    }
     let (parts, arriving) = mpsc::channel(PARTS_AHEAD);
     let (received, loaded) =
         tokio::join!(receive_parts(frames, parts), load_parts(download.path, head, arriving));

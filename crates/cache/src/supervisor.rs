@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use inforce_index::machine::HostWatch;
 use inforce_index::{Predecessor, RESTART_WAIT, Reader, WriteError, boottime, close_abandoned};
+use inforce_protocol::Token;
 use inforce_protocol::cache::Reload;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -71,6 +72,9 @@ impl Supervisor {
             }
             let began = Instant::now();
             let ended = self.run_incarnation(&mut checkpoints, &mut handover, &mut lapses).await;
+            if !matches!(ended, Ok(Some(Reload::Compacted | Reload::Rescoped))) {
+                handover.downloaded = None;
+            }
             if let Err(CacheError::Region(error @ WriteError::NoRoom { needed_mb })) = ended {
                 if began.elapsed() > LONGEST_PAUSE_FOR_ROOM {
                     pause = FIRST_PAUSE_FOR_ROOM;
@@ -224,10 +228,18 @@ impl Supervisor {
         let from = Vec::from_iter(
             self.config.relays().chain(handover.nodes.iter().cloned().map(Into::into)),
         );
-        let download =
-            Download { dialer: &self.config.dialer, from: &from, path, share: self.config.share };
+        let download = Download {
+            dialer: &self.config.dialer,
+            from: &from,
+            path,
+            share: self.config.share,
+            outdated: handover.downloaded,
+        };
         let state = download.run(&mut handover.records).await?;
         tracing::info!(position = %state.head.history.position(), "downloaded a snapshot");
+        let history = &state.head.history;
+        handover.downloaded =
+            Some(Token { origin: history.origin(), position: history.position() });
         self.progress.send_modify(|progress| progress.snapshots += 1);
         Ok(state)
     }

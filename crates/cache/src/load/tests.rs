@@ -261,7 +261,8 @@ async fn the_nodes_are_not_spared_for_a_relay_that_is_revoked() {
     let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let at: NodeAddress = format!("node={}", node.local_addr().unwrap()).parse().unwrap();
     let from = [relay, Upstream::from(at)];
-    let download = Download { dialer: &config.dialer, from: &from, path: None, share: None };
+    let download =
+        Download { dialer: &config.dialer, from: &from, path: None, share: None, outdated: None };
     let mut handover = Handover::new(&config);
     let is_dialed_twice = async {
         _ = acceptor.accept(listener.accept().await.unwrap().0).await;

@@ -254,3 +254,25 @@ async fn the_page_takes_a_second_team_from_nothing_to_its_first_check() {
     Page::of(&page).whole().replay(&mut shell).await;
     shell.exit().await;
 }
+
+#[tokio::test]
+async fn a_server_whose_scope_changes_loads_from_the_nodes_while_its_relays_are_cut_off() {
+    let cluster = Cluster::start_with(|config| {
+        config.sites = 1;
+        config.servers = 1;
+        config.proxied_relays = true;
+    })
+    .await;
+    cluster.add_two_teams().await;
+    let server = cluster.server(0);
+    for relay in cluster.relays().iter() {
+        let has_state = async || crate::relays::metric(relay, "region_position").await > 0;
+        eventually("the relay has the state", has_state).await;
+    }
+    let leads = |one: &str, other: &str| one.starts_with("relay") && other.starts_with("node");
+    let cut = inforce_faults::Flow::Cut;
+    cluster.network.set_where(|from, to| leads(from, to) || leads(to, from), cut);
+    cluster.scope("server-1 --stores cafe").await;
+    let is_scoped = async || answers(&server).await == ["allow", OUT, OUT];
+    eventually("the server has its new scope", is_scoped).await;
+}

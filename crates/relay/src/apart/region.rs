@@ -86,7 +86,13 @@ impl Region {
                 sleep(APPLY_EVERY).await;
             }
             let from = Vec::from_iter(relay.nodes().into_iter().map(Into::into));
-            let download = Download { dialer: &relay.dialer, from: &from, path: None, share: None };
+            let download = Download {
+                dialer: &relay.dialer,
+                from: &from,
+                path: None,
+                share: None,
+                outdated: None,
+            };
             // The upper half judges the histories, so these records start empty each time.
             let state = match download.run(&mut Records::new(relay.dialer.clone())).await {
                 Ok(state) => state,
