@@ -40,7 +40,7 @@ pub(crate) use self::timeline::{Pause, Timeline};
 const TICK: Duration = Duration::from_millis(50);
 
 /// A thread that does nothing else is not kept off its core for this long by mere load.
-const FREEZE: Duration = Duration::from_millis(500);
+pub(crate) const FREEZE: Duration = Duration::from_millis(500);
 
 /// How long the peers have to answer on the links from before a pause.
 const OLD_LINKS_TIMEOUT: Duration = Duration::from_secs(2);

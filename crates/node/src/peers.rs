@@ -58,6 +58,8 @@ pub(crate) struct Peers {
     pub(crate) waiting: AtomicBool,
     /// See [`Service::last_room`].
     pub(crate) last_room: Mutex<Option<u64>>,
+    /// The leader that each node, this one included, last said that it knows.
+    pub(crate) leaders: Mutex<BTreeMap<NodeName, Option<NodeName>>>,
     /// How much of the audit trail this node has.
     pub(crate) trail: Arc<CopyReport>,
     pub(crate) drain: Mutex<OwnDrain>,
@@ -77,6 +79,7 @@ impl Peers {
             stalled: AtomicBool::new(false),
             waiting: AtomicBool::new(false),
             last_room: Mutex::default(),
+            leaders: Mutex::default(),
             trail: Arc::default(),
             drain: Mutex::default(),
             drained_until: Mutex::new(Instant::now()),

@@ -83,8 +83,8 @@ impl StateReader {
     /// Waits until this node has applied all that had committed before the call, and says how far that is.
     async fn apply_acknowledged(&self) -> Result<Position, WriteError> {
         let called = Instant::now();
-        let turn = timeout(TURN_TIMEOUT, self.turns.read_index.lock()).await;
-        let mut last = turn.map_err(|_| ProposeError::NotApplied)?;
+        let turn = self.unless_cut_off(TURN_TIMEOUT, self.turns.read_index.lock()).await;
+        let mut last = turn.ok_or(ProposeError::NotApplied)?;
         let position = match *last {
             Some((asked, position)) if asked > called => position,
             _ => last.insert((Instant::now(), self.log.read_index().await?)).1,
@@ -95,8 +95,17 @@ impl StateReader {
 
     /// Waits until this node has applied `position`.
     pub(crate) async fn apply_through(&self, position: Position) -> Result<(), WriteError> {
-        let caught_up = timeout(APPLY_TIMEOUT, self.rights.wait_for(position));
-        caught_up.await.map_err(|_| WriteError::NotInForce(position))
+        let caught_up = self.unless_cut_off(APPLY_TIMEOUT, self.rights.wait_for(position));
+        caught_up.await.ok_or(WriteError::NotInForce(position))
+    }
+
+    /// Gives up a `wait` that needs the leader, at the `limit` or once this node is cut off.
+    async fn unless_cut_off<T>(&self, limit: Duration, wait: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            outcome = timeout(limit, wait) => outcome.ok(),
+            () = self.log.until_cut_off() => None,
+        }
     }
 
     /// The grants at one position, which is in force and includes every write acknowledged before

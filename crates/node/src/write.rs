@@ -248,6 +248,7 @@ impl Writer {
             biased;
             here = wait_until_in_force(&self.leases, position) => here,
             Some(elsewhere) = elsewhere => Ok(elsewhere),
+            () = self.log.until_cut_off() => Err(WriteError::NotInForce(position)),
         }
     }
 

@@ -12,9 +12,9 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, eventually, reader, reply};
+use crate::harness::{Cluster, eventually, logged, reader, reply};
 
 /// A connection that stays open whatever its client does, as a load balancer's may.
 pub(crate) struct Connection(BufReader<TcpStream>);
@@ -301,4 +301,43 @@ async fn a_leader_that_gets_only_its_heartbeats_through_is_replaced() {
     let _long = scene.send(&scene.other, &json!({"id": "long", "changes": grants})).await;
     sleep(FROZEN).await;
     scene.revoke().await;
+}
+
+impl Scene {
+    /// Cuts `node` off from `others`, with a grant on its way. That must not wait, and not apply later.
+    async fn cut_off(&self, node: &Node, others: &[&Node]) {
+        for other in others {
+            self.hold(node, other);
+            self.hold(other, node);
+        }
+        let mut on_its_way = self.send(node, &grant_to("ana")).await;
+        let status = timeout(Duration::from_secs(4), on_its_way.status()).await;
+        assert_eq!(status, Ok(503), "a write that was on its way is left waiting");
+        logged(node, "cut off from any leader").await;
+        let mut later = self.send(node, &grant_to("bo")).await;
+        let status = timeout(Duration::from_secs(2), later.status()).await;
+        assert_eq!(status, Ok(503), "a later write is left waiting");
+        self.revoke().await;
+        self.cluster.network.heal();
+        self.client(node).write(&WriteRequest::new(vec![])).await.unwrap();
+        assert_eq!(self.cluster.export().await, [""; 0]);
+    }
+}
+
+#[tokio::test]
+async fn a_follower_that_has_lost_only_the_leader_leaves_no_write_waiting() {
+    let scene = Scene::set().await;
+    scene.cut_off(&scene.follower, &[&scene.leader]).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_has_lost_all_others_leaves_no_write_waiting() {
+    let scene = Scene::set().await;
+    scene.cut_off(&scene.follower, &[&scene.leader, &scene.other]).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_has_lost_all_others_leaves_no_write_waiting() {
+    let scene = Scene::set().await;
+    scene.cut_off(&scene.leader, &[&scene.follower, &scene.other]).await;
 }

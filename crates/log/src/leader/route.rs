@@ -53,6 +53,7 @@ impl Route<'_> {
             _ = halt.stopped() => return Err(NotApplied),
             leader = router.find(|_| true) => leader,
             () = sleep_until(self.deadline) => return Err(NotApplied),
+            () = router.until_cut_off(None) => return Err(NotApplied),
         };
         // The caller would wait for this node's disk to apply the entry. Another node is quicker.
         if leader.node.name != *name && watchdog.stalled().is_some() {

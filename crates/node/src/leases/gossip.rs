@@ -45,6 +45,7 @@ struct Heartbeat {
     wall_clock: ClockReport,
     probe: Option<Probe>,
     ping: Option<Ping>,
+    leader: Option<NodeName>,
 }
 
 /// What a [`Heartbeat`] asked of one peer.
@@ -118,7 +119,9 @@ pub(super) async fn send_heartbeats(leases: Arc<Leases>) -> Infallible {
             () = peer_clocks.is_awaited.notified() => {}
             () = sleep(HEARTBEAT) => {}
         }
+        let leader = leases.peers.leaders.lock().get(&leases.name).copied().flatten();
         let heartbeat = Heartbeat {
+            leader,
             ping: peer_clocks.ping(),
             service: leases.service(),
             wall_clock: leases.peers.wall_clock.report(),
@@ -213,12 +216,15 @@ async fn hear(
             tally.hear(peer.name, vouch);
             tally.hear_finding(peer.name, in_force);
         }
-        let Some(Heartbeat { service, wall_clock, probe, ping }) = heartbeat else { continue };
+        let Some(Heartbeat { service, wall_clock, probe, ping, leader }) = heartbeat else {
+            continue;
+        };
         leases.hear_clock(peer.name, wall_clock);
         dialer.credentials().note_time(leases.peers.wall_clock.unix_ms());
         if let Some(probe) = probe {
             leases.meter.lock().hear(clock::now(), peer.name, probe);
         }
+        leases.peers.leaders.lock().insert(peer.name, leader);
         leases.peers.hear(peer.name, service);
         if probe.is_some() || ping.is_some() {
             let pong = ping.map(|it| leases.peers.pauses.peer_clocks.answer(it));
