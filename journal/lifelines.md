@@ -30,3 +30,7 @@ There are 5 nodes, and 50 sites of 200 servers at 3 to 150 ms. A stampede would 
 | all relays lose the nodes | 3,112 | None waits for over 268 ms. |
 
 The bursts are the scouts'. With 400 caches they were 205 dials before the change, and are 164. A handshake costs no CPU time there, and no real fleet of that size has run with lifelines.
+
+## More than one
+
+One link [failed together with its node](bugs/lifeline_fails_with_the_relays.md). So a cache now keeps so many that no minority of the nodes has them all. The figures above are from before that.

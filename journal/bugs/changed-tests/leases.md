@@ -95,3 +95,17 @@ These changed with [the lifelines](../../lifelines.md). [A second reader](second
 | `Available`, with `--clock none` | A check has 3 round trips more. No earlier run had both lines and no clock, so none is judged differently. |
 | the drills `dead_relay` and `slow_cache` | Restored. |
 | the drill `slow_node` | Stricter. It counts a cache without a lease too, except for the restarted one before its first. In 4 of 3,000 seeds the first form failed, and in the 2 that we traced that cache rightly asked the slow node for log that the others had compacted. |
+
+These changed with [the further lifelines](../lifeline_fails_with_the_relays.md). No second reader has checked them.
+
+| test | change |
+| --- | --- |
+| the expected failure of a node that fails with the relays | It is a plain test of 20 scenes with the same bound. The old scene is the first, after 12 s of calm in place of 20. |
+| `Available`, without a site's relays | Stricter. A check has 3 round trips, for 6, unless its server or a node has had a fault in the last 10 s. |
+
+Two loosenings of the checker remain, since the old bounds were false and no tighter one follows from what `status` shows.
+
+- A look at a node may take 1 s, and a lease counts as that look's length and what is left. `status` waits 500 ms for a relay that has just fallen silent, so a limit of 500 ms would only lose the look, and lengthen the next.
+- A server's lease that no node has seen counts as 1.5 s. That happens only while every node is down, and its relay's lease bounds it too.
+
+The simulation knows every lease, and holds both cases to their true lengths.

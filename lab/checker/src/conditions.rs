@@ -83,6 +83,13 @@ impl<'a> Conditions<'a> {
         )
     }
 
+    /// When a site's server may have lost its idle links to the nodes, and not yet replaced them.
+    pub(crate) fn unlinked(&self, server: Server) -> Spans {
+        let nodes = self.until_recovered(|it| matches!(it, Reach::Minority | Reach::Leaderless));
+        let troubles = [nodes.0, self.unhealthy(server).0, self.starved.0.clone()];
+        Spans::of(troubles.concat().into_iter().map(|it| Span { to: it.to + RECOVERY_TIME, ..it }))
+    }
+
     fn until_recovered(&self, wanted: impl Fn(&Reach) -> bool) -> Spans {
         let hit = self.faults.iter().filter(|fault| wanted(&fault.reach));
         Spans::of(hit.map(|fault| Span { to: fault.span.to + RECOVERY_TIME, ..fault.span }))

@@ -257,6 +257,11 @@ impl Contact {
         Some((at + 2 * self.distance.get()).max(self.may_pause_until))
     }
 
+    /// For how long it has left a request unanswered.
+    pub(crate) fn unanswered_for(&self, now: Moment) -> Duration {
+        self.unanswered_since.map_or(Duration::ZERO, |since| now.since(since))
+    }
+
     fn is_watched(&self) -> bool {
         !self.is_node()
             && self.talk.is_some()

@@ -4,7 +4,7 @@
 //! It keeps a link to every other relay, and asks each once a second how it is. If the home's next grant
 //! is overdue, the cache moves to the best of those, which answers at once. It returns to its first choice
 //! some seconds after that answers again. A move gives nothing up, since the old home stays a
-//! [spare](spares) until the new one has served. A site's cache also has a [lifeline] to one node.
+//! [spare](spares) until the new one has served. A site's cache also has a [lifeline] to some nodes.
 
 mod choice;
 mod lifeline;
@@ -198,15 +198,13 @@ impl Homes {
         !self.has_site || self.site_ill_at.is_some()
     }
 
-    pub(crate) fn lifeline(&self) -> Option<NodeName> {
-        self.lifeline.node
+    pub(crate) fn lifelines(&self) -> impl Iterator<Item = NodeName> {
+        self.lifeline.nodes.keys().copied()
     }
 
     /// A dial or a link to `relay` has failed.
     pub(crate) fn note_absent(&mut self, now: Moment, relay: RelayId) {
-        if self.lifeline.leads_to(relay) {
-            self.drop_lifeline(now);
-        }
+        self.lifeline.give_up(now, relay);
     }
 
     pub(crate) fn follows_a_node(&self) -> bool {

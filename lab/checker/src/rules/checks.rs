@@ -16,9 +16,10 @@ use crate::{
 /// The longest that a healthy server may keep a check waiting for an adaptive lease. The workers'
 /// grace period is longer, and would by itself hide a failover that had become slow.
 const LONGEST_LAPSE: Duration = Duration::from_millis(300);
-/// If a server's node has failed along with its relays, it must connect to another, shake hands, be
-/// admitted, follow and ask.
-const DETOUR_ROUND_TRIPS: u32 = 5;
+/// A server whose relays have failed may first need the log from its node, and then ask again.
+const DETOUR_ROUND_TRIPS: u32 = 2;
+/// If it has lost its links to the nodes too, it must connect, shake hands, be admitted, follow and ask.
+const DIALING_ROUND_TRIPS: u32 = 5;
 /// Without a clock, a relay may fail just as a check's round trip ends. Its silence shows only after
 /// another, and the next relay needs a third.
 const TRIPS_WITHOUT_A_CLOCK: u32 = 3;
@@ -39,6 +40,7 @@ pub(crate) fn judge(
         stranded: checker.conditions.stranded(handle.server),
         in_a_cut_site: checker.conditions.in_a_cut_site(handle.server),
         detoured: checker.conditions.detoured(handle.server),
+        unlinked: checker.conditions.unlinked(handle.server),
         scopes: ScopeHistory::of(checker, handle.server),
         highest: 0,
         reason: String::new(),
@@ -69,6 +71,7 @@ struct Judge<'a> {
     stranded: Spans,
     in_a_cut_site: Spans,
     detoured: Spans,
+    unlinked: Spans,
     scopes: ScopeHistory<'a>,
     /// The highest position that the handle has answered from.
     highest: Position,
@@ -203,7 +206,9 @@ impl Judge<'_> {
         let whole = Span { from: round.began, to: round.end() };
         let is_detoured = !self.detoured.meeting(whole).is_empty();
         let own = if stage.trusts_no_clock { TRIPS_WITHOUT_A_CLOCK } else { is_detoured.into() };
-        let trips = own + DETOUR_ROUND_TRIPS * u32::from(is_detoured);
+        let must_dial = !self.unlinked.meeting(whole).is_empty();
+        let detour = if must_dial { DIALING_ROUND_TRIPS } else { DETOUR_ROUND_TRIPS };
+        let trips = own + detour * u32::from(is_detoured);
         let check = round.slowest.unwrap_or(whole);
         if self.waited(round, check, LONGEST_LAPSE + stage.travel * trips) {
             let others = u32::from(trips > 0) * (round.replies.len() as u32).saturating_sub(1);

@@ -1,4 +1,4 @@
-//! When a site's cache keeps links to all the nodes, and not just [to one](super::lifeline).
+//! When a site's cache keeps links to all the nodes, and not just [to some](super::lifeline).
 //!
 //! The nodes are the refuge of a site whose relays have died. But if a relay lives and says that it
 //! cannot serve, the trouble is probably at the nodes, and every other site has it too. Were all their

@@ -42,7 +42,7 @@ impl Homes {
         let alone = self.contacts.iter().filter(|it| it.readiness == Readiness::Alone).count();
         let is_split = !is_served && alone > 1;
         let mut followed = self.always_followed(now);
-        followed.extend(self.stand_in(now));
+        followed.extend(self.stand_ins(now).into_iter().flatten());
         for (index, contact) in self.contacts.iter_mut().enumerate() {
             let is_wanted =
                 followed.contains(&index) || is_split && contact.readiness == Readiness::Alone;

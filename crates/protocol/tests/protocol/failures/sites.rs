@@ -2,7 +2,7 @@
 
 use inforce_protocol::{DEFAULT_LONGEST_LEASE, FromRelay, GRACE_PERIOD, Round, Standing};
 
-use crate::world::{At, Message, ONE, World, ms, node};
+use crate::world::{At, Message, ONE, World, ms};
 
 /// A site of 2 relays and 2 caches, at this round trip from the nodes.
 fn site_at(round_trip_ms: u64, trusts_clock: bool) -> (World, Vec<usize>) {
@@ -74,12 +74,6 @@ fn a_large_site_replaces_its_links_to_a_dead_node_before_it_needs_them() {
     assert!(lapse < ms(160), "{lapse:?}");
 }
 
-/// Freezes the node to which the first cache has its one link.
-fn freeze_its_node(world: &mut World) {
-    let lifeline = world.caches[0].replica.lifeline();
-    world.freeze_machine((0..3).find(|&number| Some(node(number)) == lifeline).unwrap());
-}
-
 fn freeze_relays(world: &mut World) {
     world.freeze((world.nodes.len()..world.relays.len()).map(At::Relay));
 }
@@ -128,14 +122,30 @@ fn a_very_distant_site_without_clocks_takes_no_log_from_the_nodes_while_its_rela
 }
 
 #[test]
-#[should_panic(expected = "it awaits its turn to dial")]
-fn known_issue_a_large_site_refuses_if_a_node_fails_as_its_relays_are_cut_off() {
-    let (mut world, _) = site_of(100, 20, true);
-    freeze_its_node(&mut world);
-    cut_relays_from_nodes(&mut world);
-    world.run(ms(3_000));
-    let lapse = world.longest_lapse(0..100);
-    assert!(lapse < GRACE_PERIOD, "it awaits its turn to dial: {lapse:?}");
+fn a_site_refuses_nothing_if_any_minority_of_nodes_fails_together_with_its_relays() {
+    for (nodes, servers, round_trip, trusts_clock) in [
+        (3, 100, 20, true),
+        (5, 100, 20, true),
+        (3, 24, 150, false),
+        (5, 24, 85, false),
+        (5, 24, 150, true),
+    ] {
+        for fail in [cut_relays_from_nodes, freeze_relays] {
+            for earlier in [0, 2_500] {
+                let mut world = World::with(nodes, trusts_clock, DEFAULT_LONGEST_LEASE);
+                let site = world.add_site(2, ms(round_trip));
+                world.add_caches(servers, &site);
+                world.settle_for(ms(12_000));
+                (0..nodes / 2).for_each(|node| world.freeze_machine(node));
+                world.run(ms(earlier));
+                fail(&mut world);
+                world.run(ms(3_000));
+                let lapse = world.longest_lapse(0..servers);
+                let case = format!("{nodes} nodes, {servers} servers at {round_trip}, {earlier}");
+                assert!(lapse < GRACE_PERIOD, "{lapse:?} for {case}");
+            }
+        }
+    }
 }
 
 #[test]
