@@ -118,23 +118,25 @@ fn a_server_whose_relays_are_dead_must_answer_and_only_its_checks_may_travel() {
         history.write(40, span(13_000, 13_010), vec![]);
         history
     };
-    for (took_ms, broken) in [(900, false), (901, true)] {
-        let mut history = detoured();
-        history.fault(Reach::Hampered(vec![1]), span(2_000, 3_000));
-        history.check(1, 11_000, 30, Reply::Deny(0)).took = took_ms * 1_000;
-        history.breaks(if broken { &[Rule::Available] } else { &[] });
-    }
-    for (server, took_ms, broken) in [(1, 600, false), (1, 601, true), (0, 301, true)] {
+    for (server, took_ms, broken) in [(1, 900, false), (1, 901, true), (0, 301, true)] {
         let mut history = detoured();
         history.check(server, 11_000, 30, Reply::Deny(0)).took = took_ms * 1_000;
         history.breaks(if broken { &[Rule::Available] } else { &[] });
     }
-    for (slowest_ms, took_ms, broken) in [(600, 700, false), (601, 700, true), (600, 701, true)] {
+    for (slowest_ms, took_ms, broken) in
+        [(900, 1_000, false), (901, 1_000, true), (900, 1_001, true)]
+    {
         let mut history = detoured();
         let round = history.check(1, 11_000, 30, Reply::Deny(0));
         round.replies.push(Reply::Deny(0));
         round.took = took_ms * 1_000;
         round.slowest = Some(span(11_050, 11_050 + slowest_ms));
+        history.breaks(if broken { &[Rule::Available] } else { &[] });
+    }
+    // By then its own fault is over 10 s past, so it need not dial.
+    for (took_ms, broken) in [(600, false), (601, true)] {
+        let mut history = detoured();
+        history.check(1, 13_100, 40, Reply::Deny(0)).took = took_ms * 1_000;
         history.breaks(if broken { &[Rule::Available] } else { &[] });
     }
     let mut history = detoured();
