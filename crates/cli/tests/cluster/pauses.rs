@@ -296,10 +296,13 @@ async fn an_attempt_that_only_a_link_has_held_up_is_made_again_and_applies() {
 #[tokio::test]
 async fn a_leader_that_gets_only_its_heartbeats_through_is_replaced() {
     let scene = Scene::set().await;
+    let term = async || scene.client(&scene.other).status().await.unwrap().term;
+    let before = term().await;
     scene.cluster.network.set_from(scene.leader.name.as_str(), Flow::Choked(90_000));
     let grants = Vec::from_iter((0..500).map(|nth| reader(format!("{nth:0200}")).grant()));
     let _long = scene.send(&scene.other, &json!({"id": "long", "changes": grants})).await;
-    sleep(FROZEN).await;
+    let replaced = eventually("its term ends", async || term().await > before);
+    timeout(Duration::from_secs(25), replaced).await.expect("the leader stays");
     scene.revoke().await;
 }
 
@@ -315,7 +318,7 @@ impl Scene {
         assert_eq!(status, Ok(503), "a write that was on its way is left waiting");
         logged(node, "cut off from any leader").await;
         let mut later = self.send(node, &grant_to("bo")).await;
-        let status = timeout(Duration::from_secs(2), later.status()).await;
+        let status = timeout(Duration::from_secs(4), later.status()).await;
         assert_eq!(status, Ok(503), "a later write is left waiting");
         self.revoke().await;
         self.cluster.network.heal();

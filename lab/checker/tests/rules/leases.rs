@@ -136,7 +136,7 @@ fn a_server_whose_relays_are_dead_must_answer_and_only_its_checks_may_travel() {
     // By then its own fault is over 10 s past, so it need not dial.
     for (took_ms, broken) in [(600, false), (601, true)] {
         let mut history = detoured();
-        history.check(1, 13_100, 40, Reply::Deny(0)).took = took_ms * 1_000;
+        history.check(1, 13_100, 30, Reply::Deny(0)).took = took_ms * 1_000;
         history.breaks(if broken { &[Rule::Available] } else { &[] });
     }
     let mut history = detoured();
