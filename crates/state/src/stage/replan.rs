@@ -43,6 +43,8 @@ enum Effort {
     Request(String, String),
     /// A provider's, by the key that its node has made up.
     Provision(String),
+    /// By its entry, since it need not have a key.
+    Act(Vec<u8>),
 }
 
 /// The request that `entry` starts with.
@@ -50,6 +52,7 @@ fn request_in(entry: &[u8]) -> Option<Effort> {
     let (id, actor) = match Command::decode(entry).ok()? {
         (Command::Write { .. }, rest) => postcard::from_bytes(rest).ok()?,
         (Command::Provision(it), _) => return Some(Effort::Provision(it.id.to_string())),
+        (Command::Act(..), _) => return Some(Effort::Act(entry.to_vec())),
         _ => return None,
     };
     Some(Effort::Request(actor, id))
@@ -107,12 +110,16 @@ impl Attempts {
         self.hindsight.declined.insert(position, reply.clone());
     }
 
-    fn note(&mut self, position: Position, command: Command, rest: &[u8]) {
+    fn note(&mut self, position: Position, entry: &[u8]) {
+        let Ok((command, rest)) = Command::decode(entry) else { return };
         let mut attempt = None;
         match command {
             Command::Fueled(_) => {
                 self.work_on(request_in(rest), position);
                 attempt = request_in(rest).map(|it| (it, 0));
+            }
+            Command::Write { .. } | Command::Provision(_) | Command::Act(..) => {
+                self.work_on(request_in(entry), position);
             }
             Command::SearchedInSecond(_) => self.work_on(request_in(rest), position),
             Command::Searched(search) => {
@@ -124,9 +131,11 @@ impl Attempts {
                 self.open_stage = Some(id);
                 self.first_step.get_or_insert((id, nth));
                 self.go_on(Some(Effort::Stage(id)), nth);
-                // A stage's first step has the start of its request.
-                let request = self.staged.entry(id).or_insert_with(|| request_in(rest)).clone();
-                self.work_on(request, position);
+                // A stage's first bytes have the start of its request. A provider's follow a rewind.
+                if let Step::Bytes = step {
+                    self.staged.entry(id).or_insert_with(|| request_in(rest));
+                }
+                self.work_on(self.staged.get(&id).cloned().flatten(), position);
                 if let Step::Commit(_) | Step::CommitInSecond(..) = step {
                     attempt = Some((Effort::Stage(id), nth));
                 }
@@ -144,15 +153,18 @@ impl Attempts {
 }
 
 impl State {
-    fn attempts_in(&self, later: &[Committed]) -> Attempts {
+    fn attempts_in(&self, skipped: &[u8], later: &[Committed]) -> Attempts {
         let mut attempts = Attempts::default();
         let begun = self.staging.as_ref().filter(|_| !self.staged_entry.is_empty());
         attempts.staged.extend(begun.map(|it| (it.id, request_in(&self.staged_entry))));
+        let decoded = Command::decode(skipped).map(|it| it.0);
+        // If it was overtaken, a later commit has decided its request.
+        if let Ok(Command::Stage(StageCommand::Step { step: Step::Commit(_), .. })) = decoded {
+            attempts.note(self.ledger.position().next(), skipped);
+        }
         for entry in later {
-            if let Body::Proposed { command: Some(command), .. } = &entry.body
-                && let Ok((command, rest)) = Command::decode(command)
-            {
-                attempts.note(entry.position, command, rest);
+            if let Body::Proposed { command: Some(command), .. } = &entry.body {
+                attempts.note(entry.position, command);
             } else if entry.body == Body::Blank {
                 // A new leader may abort a stage whose commit it has not applied yet.
                 attempts.open_stage = None;
@@ -174,7 +186,7 @@ impl State {
 
     /// Shows such a state the entries that come next, in place of any that it was shown before.
     pub fn look_ahead(&mut self, later: &[Committed]) {
-        self.after_skip = Some(self.attempts_in(later).hindsight);
+        self.after_skip = Some(self.attempts_in(&[], later).hindsight);
     }
 
     /// Whether such a state has just failed to apply a request that `entry` had applied.
@@ -197,7 +209,7 @@ impl State {
     /// Takes note that the entry with this `command` is about to be skipped, and that these come
     /// `later`. Returns the staged request that is lost with it, if one is.
     pub fn prepare_skip(&mut self, command: &Bytes, later: &[Committed]) -> Bytes {
-        let attempts = self.attempts_in(later);
+        let attempts = self.attempts_in(command, later);
         let decoded = Command::decode(command).map(|it| it.0);
         // A stage whose request is whole can do without an unreadable piece, since none is used any more.
         let received = self.staged_entry.len();
@@ -315,6 +327,23 @@ impl State {
         Ok(answer.clone())
     }
 
+    /// A rename also moves the tuples that only an older model admits, which a check may pin.
+    fn fits_any_model(&self, op: &Op<'_>) -> bool {
+        let fits = |op: Op<'_>| self.ledger.objection(&[op], &[], |_| false, |_| true).is_none();
+        let fits_older = || {
+            let pin: inforce_ledger::Pin = self.ledger.pin();
+            let ids = Vec::from_iter(pin.store(op.store()?).ok()?.models().map(|it| it.id()));
+            Some(ids.iter().any(|id| {
+                let mut pinned: Op<'_> = Clone::clone(op);
+                if let Op::WriteTuple { model, .. } = &mut pinned {
+                    *model = Some(id);
+                }
+                fits(pinned)
+            }))
+        };
+        fits(Clone::clone(op)) || fits_older() == Some(true)
+    }
+
     /// The log has a provider's staged request only as the write that it came to. That goes by names,
     /// and applies but for the tuples that no longer fit their store.
     fn provide_anew(
@@ -326,14 +355,7 @@ impl State {
         outcome: AuditOutcome,
         consequences: &mut Consequences,
     ) -> io::Result<()> {
-        let fits = |op: &Op<'_>| {
-            op.tuple().is_none()
-                || self
-                    .ledger
-                    .objection(std::slice::from_ref(op), &[], |_| false, |_| true)
-                    .is_none()
-        };
-        request.changes.retain(fits);
+        request.changes.retain(|op| op.tuple().is_none() || self.fits_any_model(op));
         if outcome == AuditOutcome::Applied {
             let people = directory.as_ref().map(|it| self.new_people(it)).unwrap_or_default();
             let applied = self

@@ -227,3 +227,71 @@ fn the_retry_of_a_refused_write_without_a_key_still_undoes_no_revocation() {
     let refusal = Objection { hazard: Hazard::UndoesLaterChange, change: 0 };
     assert_eq!(reply(&logger.without(0).log(&attempt(2))), Ok(Outcome::Refused(refusal)));
 }
+
+#[test]
+fn a_model_whose_first_attempt_ran_out_of_fuel_keeps_its_id() {
+    let mut leader = Leader::new();
+    leader.given([json!({"op": "create_store", "name": "docs"})]);
+    let mut logger = Logger::after(leader);
+    logger.log(write([on_ward("grant", "a-new-name")]));
+    let request = write([model(&["reader"])]);
+    assert!(logger.answer(&command::fueled(0, &request)).is_empty());
+    assert_eq!(reply(&logger.answer(&request)), APPLIED);
+    let id =
+        |it: &Leader| it.state.ledger.pin().store("docs").unwrap().models().next().unwrap().id();
+    assert_eq!(id(&logger.without(0)), id(&logger.leader));
+}
+
+#[test]
+fn a_request_outlives_the_skip_of_a_commit_that_was_overtaken() {
+    let mut leader = Leader::new();
+    leader.given(grants(0..COUNT));
+    let mut logger = Logger::after(leader);
+    let mut job = logger.job(write((0..COUNT).map(|it| of("revoke_all", it))));
+    let commit = logger.prepare(&mut job);
+    logger.log(write([join(7, "nurses")]));
+    let overtaken = logger.log.len();
+    assert!(logger.log(commit).is_empty());
+    logger.finish(job);
+    let (node, lost) = logger.skip(overtaken);
+    assert!(!node.allows(7) && lost.is_empty());
+}
+
+#[test]
+fn a_providers_staged_rename_does_not_move_ahead_of_a_revocation() {
+    let mut leader = Leader::new();
+    let (id, hiring) = hire("ana");
+    assert!(is_done(&leader.log(&leader.provision(&hiring))));
+    leader.given([on_ward("grant", "ana"), join("ana", "nurses")]);
+    let mut logger = Logger::after(leader);
+    logger.log(write([on_ward("grant", "a-new-name")]));
+    let user = json!({"userName": "anna", "active": true});
+    let revision = Revision::of_document(Kind::User, user.as_object().unwrap()).unwrap();
+    let rename = logger.leader.provision(&Operation::Revise(id, revision));
+    assert!(logger.log(command::fueled(0, &rename)).is_empty());
+    logger.log(write([on_ward("revoke", "ana")]));
+    logger.stage(rename);
+    let node = logger.without(0);
+    assert!(node.state.directory.has_user("anna") && !node.allows("anna"));
+}
+
+#[test]
+fn a_providers_staged_rename_moves_a_tuple_that_only_an_older_model_admits() {
+    let mut leader = Leader::new();
+    let (id, hiring) = hire("ana");
+    assert!(is_done(&leader.log(&leader.provision(&hiring))));
+    leader.given([json!({"op": "create_store", "name": "docs"})]);
+    leader.given([model(&["reader", "blocked"])]);
+    leader.given([json!({"op": "write_tuple", "store": "docs", "user": "user:ana", "relation": "blocked", "object": "doc:1"})]);
+    leader.given([model(&["reader"])]);
+    let mut logger = Logger::after(leader);
+    logger.log(write([on_ward("grant", "a-new-name")]));
+    let user = json!({"userName": "anna", "active": true});
+    let revision = Revision::of_document(Kind::User, user.as_object().unwrap()).unwrap();
+    logger.stage(logger.leader.provision(&Operation::Revise(id, revision)));
+    for node in [&logger.leader, &logger.without(0)] {
+        let pin = node.state.ledger.pin();
+        let mut lines = pin.export(pin.store("docs").unwrap()).map(|it| json!(it));
+        assert!(lines.any(|it| it["user"] == "user:anna" && it["relation"] == "blocked"));
+    }
+}
