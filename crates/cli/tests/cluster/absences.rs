@@ -184,5 +184,11 @@ async fn an_emptied_old_node_that_has_heard_of_a_restore_retires_the_others() {
         reports(&cluster, node, "has retired").await;
     }
     server.start().unwrap();
-    assert_eq!(cluster.worker(0).check(&reader("ana")).await, Refused);
+    let mut worker = cluster.worker(0);
+    let began = Instant::now();
+    // Had the old nodes not retired, it would owe an answer by then.
+    while began.elapsed() < Duration::from_secs(5) {
+        assert_eq!(worker.check(&reader("ana")).await, Refused);
+        sleep(Duration::from_millis(10)).await;
+    }
 }
