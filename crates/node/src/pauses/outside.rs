@@ -194,6 +194,24 @@ pub(super) mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a step passes for a revert")]
+    fn known_issue_a_step_of_one_clock_restarts_no_node_whose_peers_see_no_pause() {
+        let host = Arc::<Host>::default();
+        let clock = MachineClock::Host(host.clone());
+        let node = crate::pauses::Pauses::new(&clock, inforce_log::WallClock::default());
+        node.peer_clocks.follow(&inforce_protocol::Roster((0..3).map(Into::into).collect()));
+        let hear_a_peer = || {
+            node.peer_clocks.ping_now();
+            node.hear(1.into(), node.peer_clocks.answer(node.peer_clocks.ping().unwrap()));
+            node.look();
+        };
+        (0..3).for_each(|_| hear_a_peer());
+        host.0.fetch_add(3_600_000, Relaxed);
+        (0..3).for_each(|_| hear_a_peer());
+        assert!(!node.reverted.is_cancelled(), "a step passes for a revert");
+    }
+
+    #[test]
     fn a_start_notices_a_revert_that_no_process_has_acted_on() {
         let dir = tempfile::tempdir().unwrap();
         let host = Arc::<Host>::default();
