@@ -53,7 +53,7 @@ An attempt to break the rule on real processes found these, which are mended:
 
 ## The price
 
-- A trial's disk under the production authority stops the servers that reach it until an amendment, even while its node is starting. Before, a voter with such a disk repaired itself unseen.
+- A trial's disk under the production authority stops the servers that reach it until an amendment, even while its node is starting. [A voter with an earlier trial's disk](bugs/trial_disk_stops_the_servers.md) has since been excepted.
 - A restore or a forced `init` that is wrongly called real can retire production. The way back is a backup of the retired nodes and another restore.
 - Servers follow a forced `init` that has replaced their cluster from any one address. Before, they refused unless it had most of them.
 - Each restore in a test takes 14 s longer.

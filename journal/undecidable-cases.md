@@ -17,6 +17,7 @@
 - **A node that is reverted with its whole machine sees only what it saw at the snapshot.** Its memory, disk and clocks are those of a node that was never reverted, so only a device outside the snapshot, or a peer, can tell it.
   A [broken link is the peers' sign](paused-nodes.md#telling-a-revert-from-a-pause), but a crash or a cut of those peers gives the same one. A node that always took that for a revert would need an operator after every restart of one node while another is down, against promise 17.
 - **Only an operator can order two histories that have never heard of each other**, since clocks may be wrong. A server that knows of both [refuses until root says which is right](../docs/nodes.md), even if one was only a trial under the same authority.
+  The nodes can tell [one case](bugs/trial_disk_stops_the_servers.md): most members of the trial now hold the later history.
 - **The operator's word counts even if it is wrong.** `--old-nodes-are-stopped`, `init --force` or `amend` at the wrong cluster makes servers follow that one, and retires the right one.
 - **If the running nodes' clocks disagree, and those that agree are no majority of the roster, expiries are late.** That is so if only 2 nodes run, for example.
   Say that one node reads 12:00 and the other 12:10, and a grant ends at 12:05. If the first is slow, the grant must end now, and if the second is fast, it must not. The nodes see the same in both cases, whichever of them leads, and an early expiry cannot be undone.

@@ -48,4 +48,4 @@ pub use poison::{Skip, Skipped, skip};
 pub use recovery::excuse::{Excused, excuse};
 pub use recovery::init::{FirstEntry, await_founding_wait, init, listen_for_caches};
 pub use recovery::restore::{Restoration, restore, rule_out_old_nodes};
-pub use status::{CachesSeen, Members, Phase, Status};
+pub use status::{CachesSeen, Members, Phase, Standing, Status};

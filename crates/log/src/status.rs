@@ -32,6 +32,20 @@ pub struct Status {
     pub members: Members,
     /// On the leader, how far each member's log is known to match.
     pub replicated: BTreeMap<NodeName, Position>,
+    /// What the last round of the repair has found. It is set in every phase.
+    pub standing: Standing,
+}
+
+/// D8: what has become of the history on a starting node's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Standing {
+    /// Its voters have shown neither of the other two.
+    #[default]
+    Unknown,
+    /// Most of its voters hold it.
+    Upheld,
+    /// Most of its voters hold one later history, in which this node votes too.
+    Outvoted,
 }
 
 impl Status {

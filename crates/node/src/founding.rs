@@ -9,10 +9,12 @@
 mod commands;
 mod heard;
 mod links;
+mod standing;
 
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use inforce_feed::Granting;
@@ -42,6 +44,8 @@ pub(crate) struct Records {
     /// What the file holds. Locked while it is written.
     saved: Mutex<OwnHistory>,
     heard: Mutex<Heard>,
+    /// Whether the stored record may be that of a history which the node is about to leave.
+    is_in_doubt: AtomicBool,
 }
 
 impl Records {
@@ -60,6 +64,7 @@ impl Records {
             changed: Notify::new(),
             file,
             heard: Mutex::default(),
+            is_in_doubt: true.into(),
         };
         records.publish(&records.history.lock());
         records
@@ -84,7 +89,10 @@ impl Records {
 
     /// See [`OwnHistory::adopt`].
     pub(crate) fn adopt(&self, record: Option<FoundingRecord>) {
-        self.update(|history| history.adopt(record.map(|it| self.sign(it))));
+        self.update(|history| {
+            self.is_in_doubt.store(false, Relaxed);
+            history.adopt(record.map(|it| self.sign(it)));
+        });
     }
 
     /// Takes in those of `records` that are news, and that a node has signed.
@@ -111,7 +119,10 @@ impl Records {
             );
         }
         let mut shown = history.clone();
-        if let Some(own) = history.all().find(|it| Some(it.record.history) == history.own()) {
+        if self.withholds(history) {
+            shown.adopt(None);
+        } else if let Some(own) = history.all().find(|it| Some(it.record.history) == history.own())
+        {
             shown.adopt(Some(self.sign(own.record.clone())));
         }
         self.granting.show(shown);

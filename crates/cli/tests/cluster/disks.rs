@@ -3,6 +3,7 @@
 mod histories;
 mod stalls;
 mod syncs;
+mod trials;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -11,7 +11,6 @@ use inforce_protocol::NodeName;
 use tokio::time::{sleep, timeout};
 
 use super::{Attendance, Outcome, Piece, Repair, Report, Side, World};
-use crate::Phase;
 use crate::clock::since_boot;
 use crate::disk::{Contents, DataDir, Disk, Edit, Watermark, off_thread};
 use crate::history::HistoryId;
@@ -19,6 +18,7 @@ use crate::leader::LeaderRequest;
 use crate::net::{Reply, Request, RpcClient, fetch_snapshot};
 use crate::run::Run;
 use crate::types::{Addresses, LogId, addresses, node_address};
+use crate::{Phase, Standing};
 
 /// A peer that freezes delays a round by this much.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -199,6 +199,10 @@ impl World for Live<'_> {
 
     fn foresee(&mut self, attendance: Attendance) {
         *self.run.repairing.attendance.lock() = attendance;
+    }
+
+    fn note_standing(&mut self, standing: Standing) {
+        *self.run.repairing.standing.lock() = standing;
     }
 
     fn excused(&self) -> BTreeSet<NodeName> {

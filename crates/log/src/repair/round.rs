@@ -6,6 +6,7 @@ use inforce_protocol::NodeName;
 
 use super::Report;
 use super::report::Electorate;
+use crate::Standing;
 use crate::disk::Integrity::{self, Intact, KnownBad, Parked, Torn, Unknown};
 use crate::history::HistoryId;
 
@@ -101,6 +102,23 @@ impl Round<'_> {
         };
         let mut leaders = self.heard.iter().filter(|(_, it)| it.leads);
         leaders.find(|(_, it)| it.history.is_some_and(is_held_by_most)).map(|(name, _)| *name)
+    }
+
+    /// What has become of the history on the node's own disk.
+    pub(super) fn standing(&self) -> Standing {
+        let Some(own) = self.own.history else { return Standing::Unknown };
+        let most_hold = |history: HistoryId| {
+            let holds = |name: &NodeName| self.report_of(name).and_then(|it| it.history);
+            self.own.electorate.has_majority(|name| holds(name) == Some(history))
+        };
+        let mut others = self.rivals(own).filter_map(|(_, it)| it.history);
+        if most_hold(own) {
+            Standing::Upheld
+        } else if others.any(|it| it > own && most_hold(it)) {
+            Standing::Outvoted
+        } else {
+            Standing::Unknown
+        }
     }
 
     fn is_rival(&self, peer: &Report, history: HistoryId) -> bool {

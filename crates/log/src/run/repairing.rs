@@ -23,6 +23,7 @@ pub(crate) struct Repairing {
     pub(crate) voted_for: Mutex<Option<HistoryId>>,
     /// What an excuse would mean to the repair (D4).
     pub(crate) attendance: Mutex<Attendance>,
+    pub(crate) standing: Mutex<crate::Standing>,
     pub(crate) excuses: Mutex<Excuses>,
     /// When the last of them was.
     pub(crate) excused_at_ms: Mutex<u64>,

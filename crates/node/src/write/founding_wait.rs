@@ -31,9 +31,10 @@ impl Writer {
     }
 }
 
-/// Begins the wait.
+/// Begins the wait, and finds out whether servers are to hear of the history on the node's disk.
 pub(crate) fn begin(writer: &Arc<Writer>) {
     writer.log.note_founding_wait(true);
+    tokio::spawn(writer.leases.records.clone().settle_doubt(writer.log.clone()));
     tokio::spawn(run(writer.clone()));
 }
 

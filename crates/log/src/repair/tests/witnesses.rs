@@ -138,6 +138,22 @@ fn a_node_leaves_its_history_only_for_a_later_leader_that_has_taken_its_majority
 }
 
 #[test]
+fn a_history_is_outvoted_only_if_most_of_its_voters_hold_a_later_one_that_names_the_node() {
+    use crate::Standing::{self, Outvoted, Upheld};
+    let standing = |voters: &[usize], peers: &[Report]| {
+        let heard: BTreeMap<_, _> = (1..).map(name).zip(peers.to_vec()).collect();
+        Survey::new(name(0), BTreeMap::new()).round(&disk(voters, Unknown), &heard).standing()
+    };
+    let pair = |history, voters| [(); 2].map(|()| foreign(history, voters));
+    assert_eq!(standing(THREE, &pair(LATER, THREE)), Outvoted);
+    assert_eq!(standing(THREE, &pair(EARLIER, THREE)), Standing::Unknown);
+    assert_eq!(standing(THREE, &pair(LATER, &[1, 2])), Standing::Unknown);
+    assert_eq!(standing(THREE, &[foreign(LATER, THREE)]), Standing::Unknown);
+    assert_eq!(standing(THREE, &[foreign(LATER, THREE), disk(THREE, Unknown)]), Upheld);
+    assert_eq!(standing(&[0], &pair(LATER, THREE)), Upheld);
+}
+
+#[test]
 fn a_learner_with_a_disk_from_before_a_restore_blames_its_own_disk() {
     let voters = &[1, 2, 3];
     let restored = foreign(LATER, voters);
