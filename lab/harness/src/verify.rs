@@ -6,6 +6,7 @@
 
 mod administrator;
 mod clock;
+mod commands;
 mod event_log;
 mod flags;
 mod geography;

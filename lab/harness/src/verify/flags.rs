@@ -46,6 +46,12 @@ pub(crate) struct Args {
     /// Instead of the nodes' usual faults, restart them all while one stays dead or cut off
     #[arg(long)]
     pub(crate) absences: bool,
+    /// Instead of those, upset the nodes and the sender while a large request is staged
+    #[arg(long, requires = "large", conflicts_with_all = ["absences", "restores"])]
+    pub(crate) stages: bool,
+    /// Also take backups in those stages, and restore them in the end. No grant then expires
+    #[arg(long, requires = "stages")]
+    pub(crate) backups: bool,
     /// Also keep changing the scopes of servers and relays
     #[arg(long, conflicts_with = "restores")]
     pub(crate) scopes: bool,

@@ -37,11 +37,10 @@ pub(crate) fn run(args: Args) -> Result<ExitCode> {
 async fn perform(args: &Args, seed: u64, dir: &Path) -> Result<()> {
     let testbed = Testbed::set(args, dir).await?;
     let play = async {
-        let stores = args.scopes.then_some(args.load.stores);
-        nemesis::run(&testbed, seed, args.duration, &args.only, args.absences, stores).await?;
+        let backups = nemesis::run(&testbed, seed, args).await?;
         // Long enough for every server to owe answers again.
         sleep(RECOVERY_TIME + Duration::from_secs(1)).await;
-        Ok(())
+        Ok(backups)
     };
     let watched_play = async {
         tokio::select! {
@@ -49,7 +48,10 @@ async fn perform(args: &Args, seed: u64, dir: &Path) -> Result<()> {
             death = testbed.unexpected_exit() => Err(death),
         }
     };
-    let ending = testbed.administrator.work(args.load, seed, true, watched_play).await;
+    // A restored backup would let grants expire that its position still had.
+    let timed = !args.backups;
+    let ending = testbed.administrator.work(args.load, seed, timed, watched_play).await;
+    let ending = async { nemesis::rehearse(&testbed, ending?).await }.await;
     if let late @ 1.. = Proxy::take_worst_lateness().as_millis() {
         println!("the proxies of the lines were up to {late} ms late");
     }

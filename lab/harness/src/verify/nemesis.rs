@@ -18,34 +18,32 @@ use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep};
 
 use self::links::Links;
-use crate::verify::testbed::Testbed;
+use self::nodes::stages::Backup;
+pub(super) use self::nodes::stages::rehearse;
+use crate::verify::{flags::Args, testbed::Testbed};
 
 const POLL: Duration = Duration::from_millis(20);
 
-pub(crate) async fn run(
-    testbed: &Testbed,
-    seed: u64,
-    duration: Duration,
-    only: &str,
-    absences: bool,
-    stores_to_scope: Option<u8>,
-) -> Result<()> {
+/// Gives the backups that it has taken.
+pub(super) async fn run(testbed: &Testbed, seed: u64, args: &Args) -> Result<Vec<Backup>> {
+    let only = args.only.as_str();
+    let stores_to_scope = args.scopes.then_some(args.load.stores);
     let links = Links::new(&testbed.network);
-    let until = Instant::now() + duration;
+    let until = Instant::now() + args.duration;
     let rescoping = stores_to_scope.map(|_| Mutex::new(()));
     let lane = |number: u64| {
         let random = StdRng::seed_from_u64(seed ^ (number << 60));
         Lane { testbed, links: &links, random, only, until, rescoping: rescoping.as_ref() }
     };
-    tokio::try_join!(
-        nodes::lane(lane(1), absences),
+    let (backups, ..) = tokio::try_join!(
+        nodes::lane(lane(1), args),
         servers::lane(lane(2)),
         servers::worker_lane(lane(3)),
         sites::lane(lane(4)),
         scopes::lane(lane(5), stores_to_scope)
     )?;
     tokio::time::sleep_until(until).await;
-    Ok(())
+    Ok(backups)
 }
 
 struct Lane<'a> {

@@ -29,6 +29,11 @@ impl Workload {
         Self { random: StdRng::seed_from_u64(seed), next_id: 0, undo }
     }
 
+    /// The same, with numbers that no other workload of the run comes to.
+    pub(crate) fn apart(self) -> Self {
+        Self { next_id: 1 << 39, ..self }
+    }
+
     /// An everyday request. Its grants may expire only if `now` is given.
     pub(crate) fn request(&mut self, now: Option<Moment>) -> Request {
         let wards = [self.ward(), self.ward()];
@@ -49,9 +54,14 @@ impl Workload {
 
     /// One batch across many wards.
     pub(crate) fn burst(&mut self, size: usize) -> Request {
+        self.expiring_burst(size, None)
+    }
+
+    /// The same. Its grants may expire if `now` is given.
+    pub(crate) fn expiring_burst(&mut self, size: usize, now: Option<Moment>) -> Request {
         let changes = (0..size).map(|_| {
             let ward = Ward(self.random.random_range(0..self.undo.len() as u32));
-            self.change(ward, None)
+            self.change(ward, now)
         });
         let changes = changes.collect();
         self.numbered(changes, None)

@@ -1,6 +1,7 @@
 //! What the administrator reads from the nodes. A read may fail: only its successes are judged.
 
 use anyhow::Result;
+use inforce_api::client::Client;
 use inforce_api::{Access, Grant, GrantsReader, HoldersQuery, PageSize, PermissionsQuery, Verdict};
 use inforce_checker::{
     history::{Event, Export, Inquiry, Position},
@@ -15,12 +16,22 @@ use crate::verify::names;
 impl Administrator {
     pub(super) async fn export(&self) -> Result<()> {
         let told = self.publisher.latest().told();
-        let mut download = self.any_node().export().await?;
+        self.record_export(&self.any_node(), told, None).await
+    }
+
+    /// Records what `node` exports, as the grants of `position` if it has been restored to that.
+    pub(crate) async fn record_export(
+        &self,
+        node: &Client,
+        told: Position,
+        position: Option<Position>,
+    ) -> Result<()> {
+        let mut download = node.export().await?;
         let mut csv = Vec::new();
         while let Some(chunk) = download.chunk().await? {
             csv.extend(chunk);
         }
-        let position = download.position.0;
+        let position = position.unwrap_or(download.position.0);
         let event_log = self.event_log.clone();
         let record = move || {
             read_export(told, position, &csv).map(|export| event_log.record(&Event::Export(export)))

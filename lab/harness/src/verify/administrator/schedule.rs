@@ -1,5 +1,7 @@
 //! When the administrator sends: by the clock, however slowly the replies come, and skipping nothing.
 
+mod out_of_turn;
+
 use std::{sync::Arc, time::Duration};
 
 use futures_util::FutureExt;

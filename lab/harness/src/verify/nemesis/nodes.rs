@@ -2,6 +2,7 @@
 
 mod absences;
 mod roster;
+pub(super) mod stages;
 mod traps;
 
 use std::{sync::Arc, time::Duration};
@@ -15,12 +16,13 @@ use inforce_local::{Node, Process};
 use rand::{RngExt, seq::SliceRandom};
 use tokio::time::{sleep, timeout};
 
-use self::{absences::Absence, roster::Operation};
+use self::{absences::Absence, roster::Operation, stages::Backup};
 use super::{
     Card, Lane, POLL,
     active_fault::ActiveFault,
     links::{LinkFault, Partition},
 };
+use crate::verify::flags::Args;
 use crate::verify::testbed::{Testbed, WIRED_SERVERS};
 
 /// Nodes that have not resumed writes or recovered in this time are taken to hang.
@@ -57,6 +59,9 @@ enum FaultKind {
     TemptToGrant,
     Roster(Operation),
     Without(Absence),
+    Backup,
+    Unbinding,
+    Dismissal,
 }
 
 use {Beyond::*, Targets::*};
@@ -114,25 +119,34 @@ const ABSENCES: &[Card<(Targets, FaultKind)>] = &[
     ),
 ];
 
-pub(super) async fn lane(lane: Lane<'_>, absences: bool) -> Result<()> {
+pub(super) async fn lane(lane: Lane<'_>, args: &Args) -> Result<Vec<Backup>> {
     let fleet = &lane.testbed.fleet;
     let roster = fleet.nodes()[..fleet.config().nodes].to_vec();
-    let mut this = NodeLane { lane, roster };
+    let mut this = NodeLane { lane, roster, backups: Vec::new() };
     let mut hand = Vec::new();
     this.lane.testbed.administrator.turn_to(this.client()?);
-    let deck = if absences { ABSENCES } else { DECK };
+    let (deck, mut stages) = match args {
+        Args { stages: true, .. } => (stages::deck(args), Some(this.time_a_stage(args).await?)),
+        Args { absences: true, .. } => (ABSENCES, None),
+        _ => (DECK, None),
+    };
     while let Some((kind, (targets, harm))) = this.lane.deal(deck, &mut hand) {
         this.lane.pause(1_500..3_500).await;
         this.line_up(targets).await?;
-        this.harm(kind, targets, harm).await.with_context(|| format!("after \"{kind}\""))?;
+        let harmed = match &mut stages {
+            Some(stages) => this.harm_a_stage(stages, kind, targets, harm).await,
+            None => this.harm(kind, targets, harm).await,
+        };
+        harmed.with_context(|| format!("after \"{kind}\""))?;
     }
-    Ok(())
+    Ok(this.backups)
 }
 
 struct NodeLane<'a> {
     lane: Lane<'a>,
     /// The voters, with the next victims first.
     roster: Vec<Arc<Node>>,
+    backups: Vec<Backup>,
 }
 
 impl<'a> NodeLane<'a> {
@@ -165,6 +179,9 @@ impl<'a> NodeLane<'a> {
             FaultKind::TemptToVouch => self.tempt_to_vouch(kind).await?,
             FaultKind::TemptToGrant => self.tempt_to_grant(kind).await,
             FaultKind::Without(absence) => self.go_on_without_one(kind, absence).await?,
+            FaultKind::Unbinding => self.unbind(kind).await?,
+            FaultKind::Dismissal => unreachable!("it needs a sender"),
+            FaultKind::Backup => self.back_up(kind).await?,
             FaultKind::Roster(operation) => self.operate(kind, operation).await?,
             FaultKind::Process(process_fault, damage) => {
                 let mut fault = begin();

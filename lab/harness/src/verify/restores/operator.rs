@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use super::GROUPS;
 use super::clients::{Clients, point};
+use crate::verify::commands;
 
 pub(super) struct Operator<'a> {
     pub(super) fleet: &'a Fleet,
@@ -95,7 +96,8 @@ impl<'a> Operator<'a> {
         args.push(format!("--tls={}", self.fleet.operator_tls().display()));
         args.extend(self.peer_flags(group));
         args.extend((intent == Intent::Replace).then(|| "--old-nodes-are-stopped".to_owned()));
-        let position = self.run(args).await?["position"].as_u64().context("no position")?;
+        let position =
+            commands::run(self.fleet, args).await?["position"].as_u64().context("no position")?;
         let released = self.administer(group, &["release"]).await?;
         let start = point(serde_json::from_value(released["token"].clone())?);
         let backup = Some(Point { origin: backup.origin, position });
@@ -201,21 +203,6 @@ impl<'a> Operator<'a> {
 
     /// Runs a command against the HTTP API of `group`, as root.
     async fn administer(&self, group: usize, args: &[&str]) -> Result<Value> {
-        let token = self.fleet.dir().join("operator-token");
-        std::fs::write(&token, self.fleet.token())?;
-        let mut args = Vec::from_iter(args.iter().map(ToString::to_string));
-        args.extend(self.nodes(group).iter().map(|node| format!("--url={}", node.url)));
-        args.push(format!("--token-file={}", token.display()));
-        self.run(args).await
-    }
-
-    async fn run(&self, args: Vec<String>) -> Result<Value> {
-        let mut command = tokio::process::Command::new(&self.fleet.config().binary);
-        command.args(&args).arg("--json").kill_on_drop(true);
-        let output = tokio::time::timeout(self.fleet.config().timeout, command.output()).await;
-        let output = output.with_context(|| format!("`inforce {}` did not end", args[0]))??;
-        let words = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "`inforce {}` failed: {words}", args[0]);
-        Ok(serde_json::from_slice(&output.stdout)?)
+        commands::administer(self.fleet, self.nodes(group), args).await
     }
 }
