@@ -86,4 +86,4 @@ A million seeds have not been run. A seed of all three scenes takes about 160 ms
 Seed 45805 of `foundings` gave a stale answer. An old node loses its disk, and a cache carries it the record of the restore. Until that node had caught up it had no history of its own,
 so it showed the record to nobody. The other old nodes returned meanwhile, and served a cache that reached no new node.
 To show every record would let one stray disk stop all servers. Since [the lease tree](lease-tree.md), whoever asks names its history, and is shown only the records that replace that one.
-Any change gives a seed another schedule, so `an_emptied_node_stops_the_history_that_a_record_which_it_holds_replaces_and_no_other` forces this one. It has not been staged on real processes.
+Any change gives a seed another schedule, so `an_emptied_node_stops_the_history_that_a_record_which_it_holds_replaces_and_no_other` forces this one. `an_emptied_old_node_that_has_heard_of_a_restore_retires_the_others` does so on real processes.

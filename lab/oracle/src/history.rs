@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use anyhow::{Error, Result, anyhow};
 
 use crate::Coverage;
+use crate::foundings::REFOUNDED;
 use crate::generate::Generator;
 use crate::staging::Stager;
 use crate::step::Step;
@@ -60,7 +61,10 @@ pub(crate) fn run(seed: u64) -> Result<Coverage, Failure> {
 }
 
 fn trial(seed: u64) -> Trial {
-    let trial = Trial::new(removals(seed), seed >= FIRST_STAGED_SEED);
+    let mut trial = Trial::new(removals(seed), seed >= FIRST_STAGED_SEED);
+    if REFOUNDED.iter().any(|it| it.contains(&seed)) {
+        trial = trial.with_foundings();
+    }
     if seed >= FIRST_SCOPED_SEED { trial.with_scopes() } else { trial }
 }
 

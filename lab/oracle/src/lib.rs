@@ -5,6 +5,7 @@
 //! those answers, and to how the step has changed them. docs/testing.md lists what is demanded.
 
 mod coverage;
+mod foundings;
 mod generate;
 mod history;
 mod model;
@@ -23,6 +24,7 @@ use std::thread;
 
 pub use self::generate::MANY_BINDINGS;
 pub use coverage::Coverage;
+pub use foundings::REFOUNDED;
 pub use history::{FIRST_SCOPED_SEED, FIRST_STAGED_SEED, Failure};
 pub use staging::TROUBLED;
 

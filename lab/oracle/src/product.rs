@@ -17,7 +17,7 @@ use inforce_index::relate::{self, Scope, Stop, Unanswerable};
 use inforce_index::{Edge, Question, ReadError, Reader, Space, Verdict, Writer, boottime};
 use inforce_ledger::Pin;
 use inforce_model::Given;
-use inforce_protocol::{Incarnation, Origin, WallTime};
+use inforce_protocol::{Incarnation, Origin, Position, WallTime};
 use inforce_rights::{Actor, Credential};
 use inforce_scim::{Id, Kind, Operation, Projection, Revision, View};
 use serde::de::DeserializeOwned;
@@ -58,7 +58,15 @@ pub(crate) fn read<T: DeserializeOwned>(json: &Value) -> T {
 
 impl Product {
     pub(crate) fn new(now_ms: u64) -> Self {
-        let node = Node::new(now_ms);
+        Self::around(Node::new(now_ms))
+    }
+
+    /// The new history that a restore founds now, or the skip of an earlier entry.
+    pub(crate) fn refounded(&self, skipped: Option<Position>) -> Result<Self> {
+        Ok(Self { ids: self.ids.clone(), ..Self::around(self.node.refounded(skipped)?) })
+    }
+
+    fn around(node: Node) -> Self {
         let pin = node.pin();
         let full_context = Given {
             context: context(Context::Full).parse().expect("it is JSON"),

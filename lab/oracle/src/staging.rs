@@ -6,6 +6,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use strum::{IntoStaticStr, VariantNames};
 
+use crate::foundings::REFOUNDED;
 use crate::generate::Generator;
 use crate::names::Entity;
 use crate::step::{Change, Lifetime, NewTuple, Request, Step, Trouble, WAIT_MINUTES};
@@ -70,7 +71,7 @@ pub(crate) struct Stager {
 
 impl Stager {
     pub(crate) fn new(seed: u64) -> Self {
-        let is_troubled = TROUBLED.iter().any(|it| it.contains(&seed));
+        let is_troubled = TROUBLED.iter().chain(&REFOUNDED).any(|it| it.contains(&seed));
         Self { random: StdRng::seed_from_u64(!seed), open: None, drawn: 0, is_troubled }
     }
 

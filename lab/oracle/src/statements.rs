@@ -82,6 +82,13 @@ pub(crate) fn judge(
     Ok(())
 }
 
+/// Judges only what does not depend on how the last moment came about.
+pub(crate) fn judge_facts(mut scene: Scene<'_>) -> Result<()> {
+    scene.checks().context("a check")?;
+    scene.tuples().context("the list of tuples")?;
+    scene.scim_documents().context("SCIM")
+}
+
 impl<'a> Scene<'a> {
     pub(crate) fn new(
         product: &'a Product,

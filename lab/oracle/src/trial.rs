@@ -13,6 +13,7 @@ use inforce_standalone::MAX_FUEL;
 use serde_json::json;
 
 use crate::coverage::{Coverage, Seen, SeenScoped, SeenStaged};
+use crate::foundings;
 use crate::model::Key;
 use crate::names::{Name, StoreName};
 use crate::product::{Product, Staged, read};
@@ -71,16 +72,23 @@ pub(crate) struct Moment {
     pub(crate) position: Position,
 }
 
-impl Trial {
-    pub(crate) fn new(removals: Removals, has_stages: bool) -> Self {
-        let first = Moment {
-            world: World { now_ms: START_MS, ..World::default() },
-            allowed: BTreeSet::new(),
+impl Moment {
+    /// One that no step has led to.
+    pub(crate) fn first(world: World) -> Self {
+        Self {
+            allowed: world.allowed(),
+            world,
             step: Step::Restart,
             is_applied: false,
             mentions: Vec::new(),
             position: Position::ZERO,
-        };
+        }
+    }
+}
+
+impl Trial {
+    pub(crate) fn new(removals: Removals, has_stages: bool) -> Self {
+        let first = Moment::first(World { now_ms: START_MS, ..World::default() });
         let mut product = Product::new(START_MS);
         if has_stages {
             product.node.add_follower();
@@ -103,6 +111,11 @@ impl Trial {
         Self { scoper: Some(Scoper::default()), ..self }
     }
 
+    pub(crate) fn with_foundings(mut self) -> Self {
+        self.product.node.keep_log().expect("it is written to memory");
+        self
+    }
+
     pub(crate) fn world(&self) -> &World {
         &self.moments.last().expect("there is a first").world
     }
@@ -111,13 +124,15 @@ impl Trial {
         let mut world = self.world().clone();
         // No lifetime ends within a minute after a wait, so nothing expires during another step.
         world.pass(if matches!(step, Step::Wait) { WAIT_MINUTES as u64 * 60_000 } else { STEP_MS });
-        let committed = matches!(step, Step::Commit).then(|| self.take_staged(&world)).flatten();
+        let mut committed =
+            matches!(step, Step::Commit).then(|| self.take_staged(&world)).flatten();
         let written = committed.as_ref().map(|(request, _, due_ms)| {
             world.pass(due_ms.saturating_sub(world.now_ms));
             Step::Write(request.clone())
         });
         let step = written.as_ref().unwrap_or(step);
         self.disturb(step, salt);
+        self.refound(committed.as_mut().map(|it| &mut it.1), salt)?;
         self.product.node.machine.now_ms = world.now_ms;
         let was_departing = self.product.is_departing();
         let mut next = world.clone();
@@ -171,11 +186,31 @@ impl Trial {
             mentions,
             position,
         });
+        self.judge_apart(salt)?;
+        let scene = Scene::new(&self.product, &self.moments, &mut self.coverage, salt);
+        statements::judge(scene, receipt.as_ref(), &overdue.0, &overdue.1)
+    }
+
+    /// May begin a new history, in which the open request, or the `due` one, is sent again.
+    fn refound(&mut self, due: Option<&mut Staged>, salt: u64) -> Result<()> {
+        if self.product.node.keeps_log
+            && foundings::refound(&mut self.product, &mut self.coverage, salt)?
+            && let Some(staged) = due.or(self.staged.as_mut().map(|it| &mut it.1))
+        {
+            self.product.node.retry(staged);
+        }
+        Ok(())
+    }
+
+    /// Judges the scoped copies, and what a skip would leave.
+    fn judge_apart(&mut self, salt: u64) -> Result<()> {
         if let (Some(scoper), Some(Moment { world, .. })) = (&self.scoper, self.moments.last()) {
             scoper.judge(&self.product, world, &mut self.coverage)?;
         }
-        let scene = Scene::new(&self.product, &self.moments, &mut self.coverage, salt);
-        statements::judge(scene, receipt.as_ref(), &overdue.0, &overdue.1)
+        if self.product.node.keeps_log {
+            foundings::judge_a_loss(&self.product, &self.moments, &mut self.coverage, salt)?;
+        }
+        Ok(())
     }
 
     /// The request to commit now. If its lifetimes would count from the past, either its sender has

@@ -4,7 +4,7 @@ use std::env;
 use std::ops::Range;
 use std::time::Instant;
 
-use inforce_oracle::{FIRST_SCOPED_SEED, FIRST_STAGED_SEED, MANY_BINDINGS, TROUBLED};
+use inforce_oracle::{FIRST_SCOPED_SEED, FIRST_STAGED_SEED, MANY_BINDINGS, REFOUNDED, TROUBLED};
 
 /// Enough for the rarest statement to occur some dozens of times.
 const HISTORIES: u64 = 1_000;
@@ -13,6 +13,8 @@ const STAGED_HISTORIES: u64 = 400;
 
 /// Without scopes, and with them.
 const TROUBLED_HISTORIES: [u64; 2] = [120, 30];
+
+const REFOUNDED_HISTORIES: [u64; 2] = [60, 20];
 
 const SCOPED_HISTORIES: u64 = 120;
 
@@ -51,6 +53,16 @@ fn every_tool_agrees_with_brute_force_whatever_befalls_a_stage() {
         let coverage = inforce_oracle::run(seeds, THREADS).unwrap_or_else(|it| panic!("{it}"));
         println!("{coverage}");
         assert_eq!(coverage.missing_of_troubles(), [""; 0], "the run proves nothing about these");
+    }
+}
+
+#[test]
+fn every_tool_agrees_with_brute_force_after_restores_and_skips() {
+    for (Range { start, .. }, histories) in REFOUNDED.into_iter().zip(REFOUNDED_HISTORIES) {
+        let seeds = start..start + histories;
+        let coverage = inforce_oracle::run(seeds, THREADS).unwrap_or_else(|it| panic!("{it}"));
+        println!("{coverage}");
+        assert_eq!(coverage.missing_of_foundings(), [""; 0], "the run proves nothing about these");
     }
 }
 

@@ -3,6 +3,8 @@
 //! Each request is encoded, judged and applied by the code that a node runs, but on the caller's
 //! thread. A randomized test can therefore afford millions of them, and replay any from its seed.
 
+mod foundings;
+
 use std::io;
 use std::sync::Arc;
 
@@ -16,17 +18,21 @@ use inforce_protocol::{Head, Position};
 use inforce_rights::{Act, Actor, Administrators, Refusal};
 use inforce_scim::{Directory, Operation};
 use inforce_state::command::{self, Command, Write};
-pub use inforce_state::command::{MAX_FUEL, MAX_UNSTAGED_BYTES, fueled};
+pub use inforce_state::command::{MAX_FUEL, MAX_UNSTAGED_BYTES, declined, fueled};
 pub use inforce_state::provision::{Answer, Progress};
 pub use inforce_state::stage::Job;
 use inforce_state::stage::{Fork, Next};
 use inforce_state::{Consequences, State};
+
+use self::foundings::Disk;
+pub use self::foundings::is_amendment;
 
 /// The state of a cluster of one. What would stop a node is a panic here.
 pub struct Standalone {
     /// The leader's clock, in milliseconds since 1970.
     pub now_ms: u64,
     state: State,
+    disk: Option<Disk>,
 }
 
 /// What a leader can append to its log.
@@ -83,7 +89,7 @@ impl Standalone {
     /// An empty state.
     pub fn new(now_ms: u64) -> Self {
         let state = State::empty().expect("there is memory for an empty state");
-        Self { now_ms, state }
+        Self { now_ms, state, disk: None }
     }
 
     /// Applies an [encoded](Entry::encode) entry at the next position.
@@ -101,6 +107,9 @@ impl Standalone {
         let entry = Committed { position: self.ledger().position().next(), term: 1, body };
         let mut consequences = Consequences::default();
         let reply = self.state.apply(&entry, &mut consequences).expect("the entry applies");
+        if let Some(disk) = &mut self.disk {
+            disk.entries.push(entry);
+        }
         let Consequences { delta, parts, news, work, .. } = consequences;
         Applied { reply, delta, parts, news, work }
     }
@@ -142,11 +151,15 @@ impl Standalone {
 
     /// Replaces the state and its `trail` by what a snapshot of them restores.
     pub fn restart(&mut self, trail: &mut Trail) -> io::Result<()> {
+        (self.state, *trail) = State::restore(&self.snapshot(trail)?[..], None)?;
+        Ok(())
+    }
+
+    fn snapshot(&self, trail: &Trail) -> io::Result<Vec<u8>> {
         let saved = trail.clone();
         let mut snapshot = Vec::new();
         self.state.snapshot(|| Ok(saved))(&mut snapshot)?;
-        (self.state, *trail) = State::restore(&snapshot[..], None)?;
-        Ok(())
+        Ok(snapshot)
     }
 
     /// The log so far, and the members at its end.

@@ -5,7 +5,7 @@ use inforce_api::{Administration, Problem, Receipt, WriteRequest};
 use inforce_audit::Trail;
 use inforce_ledger::{Outcome, Request};
 use inforce_rights::{Actor, Credential, Refusal};
-use inforce_standalone::{Applied, Entry, Job, Standalone, Wanted, fueled};
+use inforce_standalone::{Applied, Entry, Job, Standalone, Wanted, fueled, is_amendment};
 use serde_json::json;
 
 use super::node::{Node, decode};
@@ -50,12 +50,21 @@ impl Node {
     /// Logs `entry` with the node's fuel, and has a job do it if that runs out.
     pub(super) fn submit(&mut self, entry: &Bytes) -> Bytes {
         let Some(fuel) = self.fuel else { return self.append(entry) };
-        let mut reply = self.append(&fueled(fuel, entry));
+        let mut reply = self.append_for_job(&fueled(fuel, entry));
         let mut job = Job::new(entry.clone(), self.position().0 << 16);
         self.jobs += u64::from(reply.is_empty());
         while reply.is_empty() {
             let wanted = self.machine.next_of(&mut job).expect("it has not finished");
-            reply = self.append(&wanted.entry);
+            reply = self.append_for_job(&wanted.entry);
+        }
+        self.note_outcome(entry, &reply);
+        reply
+    }
+
+    fn append_for_job(&mut self, entry: &Bytes) -> Bytes {
+        let reply: Bytes = self.append(entry);
+        if reply.is_empty() && !is_amendment(entry) {
+            self.idle_entries.push(self.position());
         }
         reply
     }
@@ -66,6 +75,13 @@ impl Node {
         let job =
             if let Trouble::FewPlans(plans) = trouble { job.with_plans_left(plans) } else { job };
         Staged { write, sender, trouble, job, late: None }
+    }
+
+    /// Its sender tries again, since the job has ended with its history.
+    pub(crate) fn retry(&self, staged: &mut Staged) {
+        let entry: Bytes = Entry::Write(&staged.sender, &staged.write).encode();
+        staged.job = Job::with_stage(entry, self.position().0 << 16);
+        staged.late = None;
     }
 
     fn appoint(&mut self) -> Actor {
@@ -91,7 +107,7 @@ impl Node {
                     staged.late = Some(entry);
                     return;
                 }
-                Wanted { entry, .. } => _ = self.append(&entry),
+                Wanted { entry, .. } => _ = self.append_for_job(&entry),
             }
         }
     }
@@ -104,11 +120,12 @@ impl Node {
             self.advance(&mut staged, 1);
             let Some(last) = staged.late.take() else { continue };
             let before = self.machine.fork(&sender, &staged.write);
-            let reply = self.append(&last);
+            let reply = self.append_for_job(&last);
             if reply.is_empty() {
                 misses += 1;
                 continue;
             }
+            self.note_outcome(&Entry::Write(&sender, &staged.write).encode(), &reply);
             let outcome = decode::<Result<Outcome, Refusal>>(&reply);
             if outcome.as_ref().is_ok_and(|it| it.must_wait()) {
                 self.reclaim(usize::MAX);
@@ -118,6 +135,7 @@ impl Node {
             let request = Request::new(&staged.write, &sender.name);
             let accepted =
                 outcome.map_err(Problem::from).and_then(|it| it.accept(&request.changes));
+            self.writes.extend(accepted.is_ok().then_some(self.position()));
             let receipt =
                 || before.baseline(&request).receipt(&request.changes, self.machine.now_ms);
             return (accepted.map(|()| receipt()), misses);

@@ -12,7 +12,7 @@ use inforce_ledger::{Outcome, Pin, Request};
 use inforce_protocol::{Head, Position, Range};
 use inforce_rights::{Act, Actor, Refusal};
 use inforce_scim::{Operation, Resource};
-use inforce_standalone::{Answer, Applied, Entry, Progress, Standalone};
+use inforce_standalone::{Answer, Applied, Entry, Progress, Standalone, declined};
 use serde::de::DeserializeOwned;
 
 use super::jobs::Follower;
@@ -31,6 +31,10 @@ pub(crate) struct Node {
     /// How many have run out of it.
     pub(crate) jobs: u64,
     follower: Option<Follower>,
+    pub(crate) keeps_log: bool,
+    /// The entries of this history that have decided nothing, and those that have applied a write.
+    pub(crate) idle_entries: Vec<Position>,
+    pub(crate) writes: Vec<Position>,
 }
 
 /// A write that has applied, or that would.
@@ -52,6 +56,41 @@ impl Node {
             fuel: None,
             jobs: 0,
             follower: None,
+            keeps_log: false,
+            idle_entries: Vec::new(),
+            writes: Vec::new(),
+        }
+    }
+
+    /// Keeps each entry from now on, and logs each refusal, so that an entry can be skipped.
+    pub(crate) fn keep_log(&mut self) -> io::Result<()> {
+        self.keeps_log = true;
+        self.machine.keep_log(&self.trail)
+    }
+
+    /// The first leader of a history that has all entries but the `skipped` one.
+    pub(super) fn refounded(&self, skipped: Option<Position>) -> io::Result<Self> {
+        let replayed = skipped.map(|it| self.machine.without(it, &self.segments)).transpose()?;
+        let found = || match &replayed {
+            Some((machine, trail)) => machine.refounded(trail),
+            None => self.machine.refounded(&self.trail),
+        };
+        let (machine, trail) = found()?;
+        let follower: Option<Follower> = Some(Follower(found()?.0));
+        let mut node: Self =
+            Self { machine, trail, follower, fuel: self.fuel, ..Self::new(self.machine.now_ms) };
+        if self.ranges.is_some() {
+            node.cut_ranges();
+        }
+        node.keep_log()?;
+        node.elect();
+        Ok(node)
+    }
+
+    /// S1: logs that the last entry has turned `request` down, if its `reply` says so.
+    pub(super) fn note_outcome(&mut self, request: &[u8], reply: &[u8]) {
+        if let Some(note) = declined(request, self.position(), reply).filter(|_| self.keeps_log) {
+            self.append(&note);
         }
     }
 
@@ -80,6 +119,7 @@ impl Node {
                 continue;
             }
             outcome.accept(&request.changes)?;
+            self.writes.extend((!write.dry_run).then_some(self.position()));
             let receipt = baseline.receipt(&request.changes, self.machine.now_ms);
             return Ok(Written { receipt, created: request.created(self.position()) });
         }
