@@ -559,6 +559,13 @@ class Paged(Base):
     )
 
 
+def test_sqlalchemy_refuses_a_relationship_in_place_of_a_column():
+    store = store_of(["ward"], [("user:a", "reads", "chart:1")])
+    plan = store.plan("user:a", "can_read", "chart", columns={"ward": Link("ward")})
+    with pytest.raises(inforce.BadArgument, match="relationship"):
+        plan.sqlalchemy(id=Paged.id, ward=Paged.peers)
+
+
 def test_sqlalchemy_pages_and_loads_with_each_users_own_ids(engine):
     def peers(session, option):
         query = sa.select(Paged).where(Paged.id == 1).options(option)
@@ -687,3 +694,44 @@ def test_the_form_of_cerbos_keeps_a_block_whose_column_has_no_stated_type(engine
         attributes = {"request.resource.id": id, "request.resource.attr.site": Chart.site}
         query = get_query(reply, Chart, attributes, null_attribute_representation="explicit")
         assert ids(engine, query.with_only_columns(Chart.id)) == allowed(store, "user:a", ["site"])
+
+
+def test_django_refuses_several_values_in_a_column_that_is_not_many(engine):
+    meta = type("Meta", (), {"apps": Apps(["inforce"]), "app_label": "inforce"})
+
+    def define(name, **fields):
+        fields |= {"id": models.IntegerField(primary_key=True), "Meta": meta}
+        return type(name, (models.Model,), {"__module__": __name__, **fields})
+
+    unit = define("Unit")
+    case = define("Case", units=models.ManyToManyField(unit))
+    stay = define("Stay", case=models.ForeignKey(case, models.CASCADE), ward=models.IntegerField())
+    bed = define("Bed", case=models.OneToOneField(case, models.CASCADE))
+    with connections[engine.name].schema_editor() as editor:
+        for it in (unit, case, stay, bed):
+            editor.create_model(it)
+    units, cases, stays, beds = (it.objects.using(engine.name) for it in (unit, case, stay, bed))
+    units.create(id=1).case_set.set([cases.create(id=it) for it in range(3)])
+    for nth, ward in enumerate([4, 5]):
+        stays.create(id=nth, case_id=nth, ward=ward)
+        beds.create(id=ward, case_id=nth)
+
+    store = store_of(["ward"], [("user:a", "reads", "chart:1"), ("user:a", "barred", "ward:4")])
+    of_a_stay = models.Subquery(stays.filter(pk=models.OuterRef("stay__id")).values("ward"))
+    several = ["units", "stay__ward", "stay__case__bed", "named", Coalesce("units", 0), of_a_stay]
+    for user, field in itertools.product(["user:a", "user:b"], several):
+        plan = store.plan(user, "can_read", "chart", columns={"ward": Link("ward")})
+        with pytest.raises(inforce.BadArgument, match="many=True"):
+            cases.alias(named=models.F("units")).filter(plan.django(id="pk", ward=field))
+
+    def hold(rows, id, ward):
+        def select(plan, many):
+            values = (stays.filter(case=models.OuterRef(id)), "ward") if many else ward
+            return rows.filter(plan.django(id=id, ward=values)).values_list(id, flat=True)
+
+        hold_to_checks([4, 5, None], select)
+
+    only = models.Subquery(stays.filter(case=models.OuterRef("pk")).values("ward"))
+    for field in ["bed", only, models.Max("stay__ward")]:
+        hold(cases.alias(value=models.F(field) if field == "bed" else field), "pk", "value")
+    hold(units, "case__id", "case__bed")

@@ -149,6 +149,9 @@ def _is_distinct_on(rows: Any) -> bool:
 
 def _stored(name: str, column: Any, dialect: str) -> _Stored:
     """Refuses a type whose ids the database may spell otherwise than the application does."""
+    if not hasattr(column, "type"):
+        message = f"{name} must be a column, or a select if it is `many`, and no relationship"
+        raise BadArgument(message, "bad_setting")
     layers = _layers(column.type.dialect_impl(DIALECTS[dialect]))
     if any(converts(it, "sqlalchemy", HOOKS) for it in [*_layers(column.type), *layers]):
         raise BadArgument(
