@@ -1,6 +1,7 @@
 //! `inforce store migrate` gives nobody access, however it ends. Its source here is a stand-in.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use axum::extract::State;
 use axum::http::{StatusCode, Uri};
@@ -42,6 +43,8 @@ struct Source {
     old: usize,
     /// Is told of the first request for changes, which then gets no reply.
     stalled: Option<Notify>,
+    /// While this is set, the changes have no end.
+    is_busy: AtomicBool,
 }
 
 impl Source {
@@ -120,6 +123,7 @@ impl Source {
             std::future::pending::<()>().await;
         }
         let first = match query {
+            _ if self.is_busy.load(SeqCst) => 0,
             _ if query.contains("continuation_token=end") => self.changes.len(),
             _ if query.contains("start_time=2") => self.old,
             _ => 0,
@@ -248,6 +252,23 @@ async fn an_interrupted_copy_is_deleted() {
     };
     ran.ended(1, "has been deleted");
     assert_eq!(cluster.inforce("store list --json").run().await.json(), json!([]));
+}
+
+#[tokio::test]
+async fn a_follower_that_is_stopped_succeeds_only_if_it_had_caught_up() {
+    for (is_busy, code, said) in [(false, 0, "in force"), (true, 1, "had not caught up")] {
+        let cluster = Cluster::start(0).await;
+        let block = "user:ana blocked patient:1";
+        let changes = vec![("WRITE", block)];
+        let source = Arc::new(Source { tuples: vec![block], changes, ..Source::default() });
+        let migrate = source.clone().serve().await;
+        let mut follower = cluster.inforce(&format!("{migrate} --follow")).spawn();
+        follower.stdout.as_mut().unwrap().read_u8().await.unwrap();
+        source.is_busy.store(is_busy, SeqCst);
+        let pid = Pid::from_raw(follower.id().unwrap().try_into().unwrap()).unwrap();
+        kill_process(pid, Signal::TERM).unwrap();
+        Ran::wait(follower).await.ended(code, said);
+    }
 }
 
 /// The store was deleted so as to be migrated again, and the backup is from before that.
