@@ -12,7 +12,7 @@ use std::collections::HashSet;
 
 use imbl::ordmap::DiffItem;
 use inforce_api::{Change, DEACTIVATED, Name};
-use inforce_ledger::{Hazard, Ledger, Objection, Op, also_covered, fold_subject};
+use inforce_ledger::{Edition, Hazard, Ledger, Objection, Op, also_covered, fold_subject};
 
 use super::{Directory, MAX_UNLISTED, active_text};
 use crate::access::{Access, Staff};
@@ -300,9 +300,16 @@ impl Directory {
                 && ![(name, true), (folded, false)].iter().any(|it| by_hand.contains(it))
         };
         ledger.knows_subject(DEACTIVATED).then_some(())?;
-        changes
-            .iter()
-            .position(|it| recipient(it).is_some_and(|name| escapes(name, &fold_subject(name))))
+        // A tuple may be a block, or part of a copy, and a person is locked out under every spelling.
+        let is_harmless = |change: &Op<'_>, name| {
+            matches!(change, Op::WriteTuple { .. })
+                && ledger.edition() >= Edition::Third
+                && ledger.is_person(name)
+        };
+        changes.iter().position(|it| {
+            recipient(it)
+                .is_some_and(|name| escapes(name, &fold_subject(name)) && !is_harmless(it, name))
+        })
     }
 
     /// The first change that makes a group of another spelling of a provider's user or group.

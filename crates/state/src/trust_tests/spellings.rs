@@ -4,7 +4,9 @@ mod people;
 mod rights;
 
 use inforce_api::DEACTIVATED;
+use inforce_index::relate::Scope;
 use inforce_ledger::{Hazard, Objection};
+use inforce_model::Tuple;
 
 use super::departures::{creation, id_of, revision};
 use super::*;
@@ -97,16 +99,51 @@ fn a_leaver_gets_nothing_under_a_new_spelling() {
         }
         node.given([on_ward("grant", "ana"), on_ward("grant", "Ana")]);
         assert!(!node.allows("ana") && !node.allows("Ana"));
-        for change in [
-            on_ward("grant", "ANA"),
-            on_ward("grant", "user:ana"),
-            join("ANA", "nurses"),
-            retries::tuple("write", "ANA"),
-        ] {
+        for change in [on_ward("grant", "ANA"), on_ward("grant", "user:ana"), join("ANA", "nurses")]
+        {
             assert_eq!(node.change(&Actor::root(), change), refused(Hazard::DeactivatedSpelling));
         }
+        assert_eq!(node.change(&Actor::root(), retries::tuple("write", "aNA")), APPLIED);
+        assert!(!treats(&node, "user:aNA"));
         let imported = json!([on_ward("grant", "ANA"), join("ANA", DEACTIVATED)]);
         assert_eq!(node.write(&Actor::root(), "import", imported), APPLIED);
+    }
+}
+
+fn treats(node: &Node, user: &str) -> bool {
+    let question = Tuple::parse(user, "treats", "patient:17").unwrap();
+    node.state.ledger.pin().relates(Scope::new("s"), question, &mut ()).unwrap()
+}
+
+#[test]
+fn a_tuple_under_a_leavers_new_spelling_fares_like_one_under_her_own() {
+    let away = || {
+        let mut node = Node::with_patients();
+        let leaves = node.hire(json!({"userName": "Ana"}));
+        assert!(node.provision(&leaves));
+        node.given([retries::tuple("write", "ANA")]);
+        node.restart();
+        assert!(!treats(&node, "user:ANA"));
+        (node, leaves)
+    };
+    let (mut node, leaves) = away();
+    assert!(node.provision(&revision(&leaves, json!({"active": true}))));
+    assert!(treats(&node, "user:ANA"));
+
+    let (mut node, leaves) = away();
+    assert!(node.provision(&revision(&leaves, json!({"userName": "Bea"}))));
+    assert!(!["user:ANA", "user:BEA", "user:Bea", "user:bea"].iter().any(|it| treats(&node, it)));
+
+    let newcomer = creation(json!({"userName": "ana", "active": true}));
+    for is_written_again in [false, true] {
+        let (mut node, leaves) = away();
+        assert!(node.provision(&Operation::Delete(id_of(&leaves))));
+        if is_written_again {
+            node.given(["ANA", "ana"].map(|it| retries::tuple("write", it)));
+        }
+        assert!(!treats(&node, "user:ANA"));
+        assert!(node.provision(&newcomer));
+        assert_eq!(treats(&node, "user:ANA"), is_written_again && treats(&node, "user:ana"));
     }
 }
 
