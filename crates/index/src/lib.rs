@@ -68,7 +68,7 @@ pub use error::{Damaged, OpenError, ReadError, WriteError};
 pub use expiry::Expiry;
 pub use footprint::Footprint;
 pub use gate::Gate;
-pub use halt::Halt;
+pub use halt::{Halt, Halted, Metered};
 pub use inforce_protocol::Reason;
 pub use lens::{Concern, Lens, Observer, Read};
 pub use lifetime::Lifetime;
