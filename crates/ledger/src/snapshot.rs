@@ -151,7 +151,7 @@ fn read_stage(from: &mut impl Read) -> io::Result<Option<Stage>> {
     read_list(from, |(edge, staged): (StoredEdge, Staged)| {
         steps.push((edge.into(), Some(staged)))
     })?;
-    stage.steps.assign(&steps, |_, _, _| ());
+    stage.assign(&steps);
     for names in [&mut stage.hidden, &mut stage.spare] {
         read_list(from, |(place, word)| NameSet::insert_word(names, place, word))?;
     }

@@ -11,6 +11,7 @@
 mod piece;
 mod plan;
 mod read_set;
+mod uncounted;
 mod watch;
 
 use inforce_index::{Delta, Edge, Expiry, Id, Lifetime, Relation, Space};
@@ -22,6 +23,7 @@ pub use self::piece::{Ending, Piece, SecondEnding};
 pub(crate) use self::piece::{Staged, StoredEdge};
 pub use self::plan::{Findings, Plan};
 pub use self::read_set::{ReadSet, ReadSetPart, Reading, Topic};
+use self::uncounted::Uncounted;
 pub use self::watch::{EarlierStores, Touched, Watch};
 pub(crate) use self::watch::{Touch, Watches};
 use crate::batch::{Batch, Presence};
@@ -34,7 +36,7 @@ use crate::reads::{STRIDE, prefetched};
 use crate::request::Heading;
 use crate::size::bytes_of_name;
 use crate::sorted_map::SortedMap;
-use crate::{Edition, Error, Ledger, Outcome};
+use crate::{Error, Ledger, Outcome};
 
 /// The edges or the names that one piece writes, or one sweep drops: a millisecond or two.
 const PIECE: usize = 2_000;
@@ -51,6 +53,7 @@ pub(crate) struct Stage {
     pub(crate) phase: Phase,
     /// G1: also those that change nothing yet. The sweep takes them away.
     pub(crate) steps: StagedSteps,
+    pub(crate) uncounted: Uncounted,
     /// While it is open, the expiries as the commit would leave them.
     pub(crate) expiries: Expiries,
     /// The names that only its pieces have brought. No reader of the ledger sees them.
@@ -78,6 +81,15 @@ impl Stage {
 
     pub(crate) fn keeps_ids(&self) -> bool {
         self.is_open() || self.steps.len() > 0
+    }
+
+    /// Sets or removes steps, whose edges must ascend.
+    pub(crate) fn assign(&mut self, steps: &[(Edge, Option<Staged>)]) {
+        self.steps.assign(steps, |edge, before, after| {
+            if before.is_some() != after.is_some() {
+                self.uncounted.follow(edge, after.is_some());
+            }
+        });
     }
 
     pub(crate) fn outcome_of(&self, edge: Edge) -> Option<Presence> {
@@ -124,16 +136,6 @@ impl Ledger {
 
     pub(crate) fn is_sweeping_commit(&self) -> bool {
         self.stage.as_ref().is_some_and(|it| it.phase == Phase::Committed)
-    }
-
-    /// Whether a commit may have changed tuples that their labels do not count yet.
-    pub(crate) fn is_sweeping_tuples(&self) -> bool {
-        let has_tuples = |stage: &Stage| {
-            let first = stage.steps.onward(Edge::link(Relation::Objects, Id(0), Id(0))).next();
-            first.is_some_and(|(edge, _)| edge.relation <= Relation::Departures)
-        };
-        self.is_sweeping_commit()
-            && (self.edition() < Edition::Third || self.stage.as_ref().is_some_and(has_tuples))
     }
 
     pub(crate) fn piece_len(&self) -> usize {
@@ -192,7 +194,7 @@ impl Ledger {
     fn stage_steps(&mut self, steps: &[(StoredEdge, Option<Staged>)]) -> Delta {
         let steps = Vec::from_iter(steps.iter().map(|&(edge, staged)| (Edge::from(edge), staged)));
         let stage = self.stage.as_mut().expect("it is open");
-        stage.steps.assign(&steps, |_, _, _| ());
+        stage.assign(&steps);
         stage.expiries.assign(steps.iter().map(|&(edge, staged)| match staged {
             Some(staged) => (edge, staged.outcome().and_then(Expiry::expiry)),
             None => (edge, self.expiries.by_grant().get(edge)),
@@ -275,7 +277,7 @@ impl Ledger {
         let is_committed = self.is_sweeping_commit();
         let stage = self.stage.as_mut().expect("there is one to sweep");
         let edges = Vec::from_iter(stage.steps.iter().take(most).map(|(edge, _)| (edge, None)));
-        stage.steps.assign(&edges, |_, _, _| ());
+        stage.assign(&edges);
         let mut looks = (most - edges.len()) * LOOKS_PER_NAME;
         let rewrites =
             self.rewrites(edges.into_iter(), |old, _| Lifetime::plain(old.side(is_committed)));

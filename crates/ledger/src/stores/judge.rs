@@ -74,7 +74,7 @@ impl Ledger {
             }
             _ if op.stands_alone() && changes.len() > 1 => Err(Hazard::NotAlone),
             // Until then the labels do not count a stage's tuples.
-            _ if op.stands_alone() && op.store().is_some() && self.is_sweeping_tuples() => {
+            _ if op.stands_alone() && op.store().is_some() && self.is_sweeping_tuples(op) => {
                 Err(Hazard::Sweeping)
             }
             _ => self.may_restructure(op),

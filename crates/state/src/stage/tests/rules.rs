@@ -424,3 +424,89 @@ fn a_model_waits_for_a_stages_sweep_only_if_that_has_tuples() {
         assert!(leader.allows("Ana"));
     }
 }
+
+/// A model that admits a `team#member` with or without a condition, and a `group#member` to bind.
+fn model_of(store: &str, other_type: &str) -> Value {
+    let kind = |name: &str, second: Value| {
+        let member = json!({"directly_related_user_types": [{"type": "user"}, second]});
+        json!({"type": name, "relations": {"member": {"this": {}}}, "metadata": {"relations": {"member": member}}})
+    };
+    let team = kind("team", json!({"type": "user", "condition": "c"}));
+    let group = kind("group", json!({"type": "group", "relation": "member"}));
+    let parameters = json!({"on": {"type_name": "TYPE_NAME_BOOL"}});
+    json!({"op": "write_model", "store": store, "definition": {
+        "schema_version": "1.1",
+        "type_definitions": [{"type": "user"}, {"type": other_type}, team, group],
+        "conditions": {"c": {"name": "c", "expression": "on", "parameters": parameters}}}})
+}
+
+fn team_member(store: &str, user: &str) -> Value {
+    json!({"op": "write_tuple", "store": store, "user": user, "relation": "member", "object": "team:1"})
+}
+
+fn binding_of(store: &str) -> Value {
+    json!({"op": "bind_groups", "store": store, "relation": "member"})
+}
+
+/// Has the stores `ehr`, which is bound, `cafe` and `shop`, and a commit of `staged` yet to sweep.
+fn sweeping(staged: &Value) -> Leader {
+    let mut leader = Leader::new();
+    for store in ["ehr", "cafe", "shop"] {
+        leader.given([json!({"op": "create_store", "name": store})]);
+        leader.given([model_of(store, "first")]);
+    }
+    leader.given([binding_of("ehr")]);
+    leader.given([team_member("shop", "user:Ana")]);
+    leader.sweep();
+    let entry = write([on_ward("grant", "Ana"), staged.clone()]);
+    assert_eq!(leader.finish(&mut Job::with_stage(entry, 0)), APPLIED);
+    leader
+}
+
+#[test]
+fn a_store_changes_during_the_sweep_of_anothers_tuples_just_as_it_would_after_that() {
+    let deletion = |store| json!({"op": "delete_store", "store": store});
+    let of_cafe = team_member("cafe", "user:Ana");
+    let mut with_terms = of_cafe.clone();
+    with_terms["condition"] = json!({"name": "c", "context": {"on": true}});
+    let membership = join("Ana", "group/nurses");
+    for (staged, change, waits) in [
+        (&of_cafe, model_of("ehr", "second"), false),
+        (&of_cafe, deletion("ehr"), false),
+        (&of_cafe, deletion("shop"), false),
+        (&of_cafe, binding_of("shop"), false),
+        (&of_cafe, deletion("cafe"), true),
+        (&with_terms, model_of("cafe", "second"), true),
+        (&membership, model_of("cafe", "second"), false),
+        (&membership, deletion("shop"), false),
+        (&membership, deletion("ehr"), true),
+        (&membership, binding_of("cafe"), true),
+    ] {
+        let leader = sweeping(staged);
+        let mut patient = leader.twin();
+        patient.sweep();
+        patient.given([change.clone()]);
+        // The ids of models come from their positions.
+        let outcome = |leader: &mut Leader| {
+            leader.sweep();
+            let (mut changes, bytes, _) = leader.contents();
+            changes.retain(|it| !it.contains("write_model"));
+            (changes, bytes)
+        };
+        for mut leader in [leader.twin(), leader] {
+            let expected = if waits { refused(Hazard::Sweeping, 0) } else { APPLIED };
+            assert_eq!(reply(&leader.log(&write([change.clone()]))), expected, "{staged} {change}");
+            if !waits {
+                assert_eq!(outcome(&mut leader), outcome(&mut patient), "{staged} {change}");
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the model waits for the sweep")]
+fn known_issue_a_model_waits_for_the_sweep_of_tuples_that_its_store_reads() {
+    let mut leader = sweeping(&join("Ana", "group/nurses"));
+    let outcome = reply(&leader.log(&write([model_of("ehr", "second")])));
+    assert_ne!(outcome, refused(Hazard::Sweeping, 0), "the model waits for the sweep");
+}
