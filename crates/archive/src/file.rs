@@ -5,14 +5,20 @@
 //! A batch's signature leaves out its certificates if they are those of the record before it.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use inforce_protocol::{Origin, Position};
+use rustix::io::Errno;
 
 use crate::{Batch, Point};
 
 const MAGIC: &str = "inforce archive 6\n";
+
+/// A disk that cannot read some bytes fails for no fewer than this many.
+const SECTOR_BYTES: usize = 4 << 10;
 
 /// The hash of a record, and so of all before it.
 pub(crate) type Hash = [u8; blake3::OUT_LEN];
@@ -73,7 +79,12 @@ pub(crate) struct Records {
     pub(crate) hash: Hash,
     /// Whether reading stopped before the end of the file.
     pub(crate) damaged: bool,
-    chain: Vec<Vec<u8>>,
+    /// Whether it has gone on after damage, so that [`hash`](Self::hash) proves nothing.
+    pub(crate) is_salvaged: bool,
+    /// The certificates of the last good record's signature.
+    pub(crate) chain: Vec<Vec<u8>>,
+    /// The bytes that follow that record.
+    unread: Range<u64>,
 }
 
 impl Records {
@@ -83,7 +94,14 @@ impl Records {
         _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
         let length = file.metadata()?.len();
         let rest = BufReader::new(file).take(length);
-        let mut records = Self { rest, hash: Hash::default(), damaged: false, chain: Vec::new() };
+        let mut records = Self {
+            rest,
+            hash: Hash::default(),
+            damaged: false,
+            is_salvaged: false,
+            chain: Vec::new(),
+            unread: 0..length,
+        };
         let header = records.take(MAGIC.len() + size_of::<Hash>())?;
         inforce_files::refuse_other_version(&header, MAGIC)?;
         match header.strip_prefix(MAGIC.as_bytes()).and_then(|hash| hash.try_into().ok()) {
@@ -105,6 +123,7 @@ impl Records {
             return Ok(None);
         }
         self.hash = hash;
+        self.unread.start = self.unread.end - self.rest.limit();
         let mut batch = Batch::decode(&body)?;
         if batch.signature.chain.is_empty() {
             batch.signature.chain.clone_from(&self.chain);
@@ -114,9 +133,46 @@ impl Records {
         Ok(Some(batch))
     }
 
+    /// After damage, finds the next batch of `origin` that `is_signed`, and goes on from there. That
+    /// may be the damaged record's own, if only its length or its checksum is wrong.
+    pub(crate) fn salvage(
+        &mut self,
+        origin: Origin,
+        mut is_signed: impl FnMut(&mut Batch) -> bool,
+    ) -> io::Result<Option<Batch>> {
+        let Range { start, end } = self.unread;
+        let mut bytes: Vec<u8> = vec![0; (end - start) as usize];
+        for (offset, sector) in (start..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES))
+        {
+            unless_unreadable(self.rest.get_ref().get_ref().read_exact_at(sector, offset))?;
+        }
+        // Every batch starts with this.
+        let mark = postcard::to_stdvec(&origin).map_err(io::Error::other)?;
+        let found = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(&mark)).find_map(|at| {
+            let (mut batch, rest) = postcard::take_from_bytes::<Batch>(&bytes[at..]).ok()?;
+            is_signed(&mut batch).then_some((batch, rest))
+        });
+        let Some((batch, rest)) = found else { return Ok(None) };
+        let (&hash, rest) = rest.split_first_chunk().unwrap_or((&[0; _], &[]));
+        self.hash = hash;
+        self.chain.clone_from(&batch.signature.chain);
+        self.damaged = false;
+        self.is_salvaged = true;
+        self.unread.start = end - rest.len() as u64;
+        self.rest.get_mut().seek(SeekFrom::Start(self.unread.start))?;
+        self.rest.set_limit(rest.len() as u64);
+        Ok(Some(batch))
+    }
+
     /// Fewer than `count` bytes if the file ends, so a damaged length allocates no more than that.
     fn take(&mut self, count: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
-        self.rest.by_ref().take(count as u64).read_to_end(&mut bytes).map(|_| bytes)
+        unless_unreadable(self.rest.by_ref().take(count as u64).read_to_end(&mut bytes).map(drop))?;
+        Ok(bytes)
     }
+}
+
+/// Bytes that the disk cannot give are damage like any other, which a checksum then shows.
+fn unless_unreadable(read: io::Result<()>) -> io::Result<()> {
+    read.or_else(|it| if Errno::from_io_error(&it) == Some(Errno::IO) { Ok(()) } else { Err(it) })
 }

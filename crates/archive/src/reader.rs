@@ -1,5 +1,7 @@
 //! Reads the entries that follow a backup, for as long as the archive is unbroken.
 
+mod salvage;
+
 use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -20,6 +22,9 @@ pub enum End {
     /// A record fails its checksum, and no later file goes on from before it.
     #[error("{} is torn or altered after that", .0.display())]
     Damaged(PathBuf),
+    /// Damage has cost the entries up to this position, and later ones can be read.
+    #[error("{path} is torn or altered from there to position {1}", path = .0.display())]
+    Hole(PathBuf, Position),
     /// Entries are missing, and the archive resumes after this position.
     #[error("the archive has a gap from there to position {0}, and only a later backup bridges it")]
     Gap(Position),
@@ -44,6 +49,8 @@ pub struct Reader {
     reached: Option<Point>,
     entries: VecDeque<Committed>,
     end: Option<End>,
+    /// The batch that follows a gap or a hole.
+    beyond: Option<Batch>,
     verify: Verify,
 }
 
@@ -64,6 +71,7 @@ impl Reader {
             reached: None,
             entries: VecDeque::new(),
             end: None,
+            beyond: None,
             verify: Box::new(verify),
         })
     }
@@ -83,6 +91,29 @@ impl Reader {
             from = from.max(reader.reached.insert(next.map_err(stops)?).mark.position);
         }
         Ok(())
+    }
+
+    /// Whether the entries of `origin` show that a backup, which ends at `position` in `term`, is of
+    /// another history. A restored one begins in a term of its own (D2).
+    pub fn contradicts(
+        dir: &Path,
+        origin: Origin,
+        position: Position,
+        term: u64,
+    ) -> io::Result<bool> {
+        let first = files_from(dir, origin, position)?.pop_front();
+        let Some(name) = first.filter(|it| it.origin == origin) else { return Ok(false) };
+        let is_at_odds = |it: &Committed| {
+            (it.position <= position && it.term > term)
+                || (it.position >= position && it.term < term)
+        };
+        let mut records = Records::open(&name.path(dir))?;
+        while let Some(batch) = records.next()? {
+            if batch.entries.iter().any(is_at_odds) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The next entry, or why there is none. It fails if records were rewritten, checksums and
@@ -118,6 +149,7 @@ impl Reader {
                 .extend(batch.entries.into_iter().filter(|entry| entry.position > position));
             Ok(())
         } else if after.origin == self.backup.origin() && after.mark.position > position {
+            self.beyond = Some(batch);
             Err(End::Gap(after.mark.position))
         } else {
             Err(End::OtherHistory(self.path()))
@@ -141,15 +173,19 @@ impl Reader {
             let path = name.path(&self.dir);
             let next = Records::open(&path)?;
             if let Some((previous, records)) = &self.open
-                && !next.damaged
-                && next.hash != records.hash
+                && (next.damaged || next.hash != records.hash)
             {
                 if let Some(damage) = self.damage() {
+                    self.files.push_front(name);
                     return Ok(Err(damage));
                 }
                 let follows =
                     |it: Point| (it.origin, it.mark.position) == (name.origin, name.after);
-                if self.reached.is_some_and(follows) {
+                // If its first record is bad, it may be only the header that is wrong.
+                if self.reached.is_some_and(follows)
+                    && !records.is_salvaged
+                    && Records::open(&path)?.next()?.is_some()
+                {
                     let previous = previous.display();
                     let path = path.display();
                     let what = format!("the hash chain breaks between {previous} and {path}");

@@ -100,6 +100,59 @@ fn no_altered_byte_goes_unnoticed() {
     }
 }
 
+/// The positions that a reader which reads on says are lost. It must give all others, unaltered.
+fn lost(dir: &TempDir, log: &Log, backup: usize) -> Vec<u64> {
+    let mut reader = Reader::open(dir.path(), log.at(backup), |hash, found| {
+        (*found == signature(hash)).then_some(()).ok_or(BadSignature::Altered)
+    })
+    .unwrap();
+    let mut position = backup;
+    let mut lost = Vec::new();
+    loop {
+        match reader.peek().unwrap() {
+            Ok(entry) => {
+                assert_eq!(*entry, log.batch(position, position + 1).entries[0]);
+                position += 1;
+                reader.advance();
+            }
+            Err(End::Damaged(_)) => assert!(reader.salvage().unwrap()),
+            Err(End::Hole(_, upto) | End::Gap(upto)) => {
+                assert_eq!(reader.leap(), Some(upto));
+                lost.extend(position as u64 + 1..=upto.0);
+                position = upto.0 as usize;
+            }
+            Err(end) => break assert_eq!((position, end), (log.0.len(), End::Reached)),
+        }
+    }
+    lost
+}
+
+#[test]
+fn an_altered_byte_costs_at_most_its_own_record() {
+    let log = Log(vec![1; 9]);
+    let dir = TempDir::new().unwrap();
+    let files = [[1, 3, 4], [4, 6, 8]].map(|ends| (log.archive(dir.path(), &ends), ends));
+    log.archive(dir.path(), &[8, 9]);
+    for (file, ends) in files {
+        let whole = fs::read(&file).unwrap();
+        let first = file::header([0; 32]).len();
+        let second = first + file::record([0; 32], &log.batch(ends[0], ends[1])).unwrap().0.len();
+        let bodies = [first + 4..second - 32, second + 4..whole.len() - 32];
+        // A file whose first line names another version is refused as such.
+        for index in (0.."inforce archive ".len()).chain(first - 32..whole.len()) {
+            let mut bytes = whole.clone();
+            bytes[index] ^= 0x80;
+            fs::write(&file, bytes).unwrap();
+            let record = bodies.iter().position(|it| it.contains(&index));
+            let own = record.map(|it| Vec::from_iter(ends[it] as u64 + 1..=ends[it + 1] as u64));
+            let found = lost(&dir, &log, 1);
+            assert!(found.is_empty() || Some(&found) == own.as_ref(), "{index}: {found:?}");
+            assert_eq!(lost(&dir, &log, ends[record.unwrap_or(0) + 1]), [0; 0], "{index}");
+        }
+        fs::write(&file, whole).unwrap();
+    }
+}
+
 #[test]
 fn a_check_fails_exactly_if_a_replay_would_stop_early() {
     let log = Log(vec![1; 9]);
@@ -183,6 +236,19 @@ fn entries_of_another_history_are_never_given() {
     }
     let later = stranger.archive(dir.path(), &[6, 9]);
     assert_eq!(replay(&dir, log.at(2)).unwrap(), (6, End::OtherHistory(later)));
+}
+
+#[test]
+fn a_backup_of_another_history_is_known_by_its_term() {
+    let log = Log(vec![1; 9]);
+    let dir = TempDir::new().unwrap();
+    log.archive(dir.path(), &[3, 6, 9]);
+    let contradicts = |position, term| {
+        Reader::contradicts(dir.path(), log.at(9).origin(), Position(position), term).unwrap()
+    };
+    assert_eq!([3, 5, 20].map(|it| contradicts(it, 1)), [false; 3]);
+    assert_eq!([3, 5, 20].map(|it| contradicts(it, 0)), [false, true, true]);
+    assert_eq!([3, 5, 20].map(|it| contradicts(it, 2)), [true, true, false]);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use crate::file::{self, Hash, Name, Records};
 use crate::{Batch, Point};
 
-/// A start reads the last file, and damage costs the rest of one.
+/// A start reads the last file, and a replay holds a damaged one in memory.
 const FILE_BYTES: usize = 64 << 20;
 
 /// Old files are deleted by their age, so even a quiet one must end.
