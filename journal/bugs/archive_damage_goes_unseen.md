@@ -10,7 +10,7 @@ State: mended.
 
 | option | why not |
 | --- | --- |
-| Read on after the bad record. | Each entry is judged by the state before it, so those after a lost one could apply to other people. |
+| Restore the entries after the bad record. | Each entry is judged by the state before it, so those after a lost one could apply to other people. |
 | Write each record twice. | It doubles the disk and the syncs, and one failing disk takes both copies. |
 | Fetch the record again. | The nodes keep only minutes of the log. |
 
@@ -18,4 +18,4 @@ State: mended.
 
 **Cost.** The archiver spends up to 5% of its time rereading.
 
-**What remains.** Changes are still lost if the cluster is lost between the damage and the next backup, since both copies are then gone. The restore says so. An undo from an older backup cannot pass the damage either, and calls its file `INCOMPLETE`. A second archiver, on another machine, covers both.
+**What remains.** The damaged records' own changes are lost if the cluster is lost before the next backup, since both copies are then gone. [The later ones are not](damage_costs_the_rest_of_the_archive.md). A second archiver, on another machine, covers that.

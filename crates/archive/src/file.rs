@@ -2,7 +2,7 @@
 //!
 //! A file is [`MAGIC`], the last hash of the file before it, and then records. A record is a 4-byte
 //! length, an encoded [`Batch`], and the BLAKE3 hash of that batch keyed with the hash before it.
-//! A batch's signature leaves out its certificates if they are those of the record before it.
+//! A batch's signature may leave out its certificates if they are those of the record before it.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, SeekFrom};

@@ -154,6 +154,18 @@ fn an_altered_byte_costs_at_most_its_own_record() {
 }
 
 #[test]
+fn damage_to_the_first_certificates_does_not_cost_the_whole_file() {
+    let log = Log(vec![1; 9]);
+    let dir = TempDir::new().unwrap();
+    let file = log.archive(dir.path(), &[1, 2, 3, 4, 5, 9]);
+    let mut bytes = fs::read(&file).unwrap();
+    let certificate = bytes.windows(4).position(|it| it == b"node").unwrap();
+    bytes[certificate] ^= 1;
+    fs::write(&file, bytes).unwrap();
+    assert_eq!(lost(&dir, &log, 1), [2, 3]);
+}
+
+#[test]
 fn a_check_fails_exactly_if_a_replay_would_stop_early() {
     let log = Log(vec![1; 9]);
     let dir = TempDir::new().unwrap();

@@ -33,6 +33,15 @@ struct Open {
     since: Instant,
     /// The certificates of the last record's signature.
     chain: Vec<Vec<u8>>,
+    /// How many records in a row have been signed under those.
+    signed_alike: usize,
+}
+
+impl Open {
+    /// Certificates are repeated ever more rarely, or damage to one record would leave the rest unproved.
+    fn repeats_chain(&self) -> bool {
+        self.signed_alike > 1 && self.signed_alike.is_power_of_two()
+    }
 }
 
 impl Writer {
@@ -78,7 +87,9 @@ impl Writer {
         // Taken, so that nothing follows a write that failed half way.
         let open = self.open.take().filter(|it| has_room(it) && self.end == Some(batch.after));
         let mut stored = batch.clone();
-        if open.as_ref().is_some_and(|open| open.chain == batch.signature.chain) {
+        let alike = open.as_ref().filter(|open| open.chain == batch.signature.chain);
+        let signed_alike = alike.map_or(0, |it| it.signed_alike) + 1;
+        if alike.is_some_and(|it| !it.repeats_chain()) {
             stored.signature.chain.clear();
         }
         let (record, hash) = file::record(self.hash, &stored)?;
@@ -90,6 +101,7 @@ impl Writer {
             None => self.begin_file(batch.after, &record)?,
         };
         open.bytes += record.len();
+        open.signed_alike = signed_alike;
         open.chain.clone_from(&batch.signature.chain);
         self.hash = hash;
         self.end = Some(batch.upto);
@@ -107,6 +119,7 @@ impl Writer {
             bytes: 0,
             since: Instant::now(),
             chain: Vec::new(),
+            signed_alike: 0,
         })
     }
 }

@@ -102,10 +102,12 @@ impl Replay {
         self.state.mode.held
     }
 
-    /// Applies the entry at the next position, exactly as the nodes did.
-    pub fn apply(&mut self, entry: &Committed) -> io::Result<()> {
+    /// Applies the entry at the next position, exactly as the nodes did. Only after
+    /// [lost entries](Self::pass_lost) can that fail to repeat its request, and then it returns false.
+    pub fn apply(&mut self, entry: &Committed) -> io::Result<bool> {
         let mut consequences = Consequences::default();
-        self.state.apply(entry, &mut consequences)?;
+        let reply = self.state.apply(entry, &mut consequences)?;
+        let is_repeated = !self.state.has_dropped(entry, &reply, &consequences.news);
         self.trail_writer.record(consequences.news, entry.position);
         self.term = entry.term;
         if let Some(Omitting { directory, additions, .. }) = &mut self.omitting {
@@ -115,7 +117,18 @@ impl Replay {
         if self.state.ledger.unsealed_keys() > MAX_UNSEALED_KEYS {
             self.state.attachments()(&self.segments)?;
         }
-        Ok(())
+        Ok(is_repeated)
+    }
+
+    /// See [`State::pass_lost`]. Only what is [left out](Self::begin_omitting) may lack entries.
+    pub fn pass_lost(&mut self, last: Position) -> io::Result<()> {
+        assert!(self.omitting.is_some(), "a state that lacks entries must not be restored");
+        self.state.pass_lost(last, self.term)
+    }
+
+    /// See [`State::look_ahead`].
+    pub fn look_ahead(&mut self, later: &[Committed]) {
+        self.state.look_ahead(later);
     }
 
     /// Says that a restore leaves out the entries that are applied from now on.
@@ -135,8 +148,9 @@ impl Replay {
         self.flush()?;
         let Omitting { after: mut position, directory, mut additions } =
             self.omitting.take().expect("it has begun omitting");
-        while position < self.history().position() {
-            let (entries, next) = self.trail.latest().follow(position).map_err(io::Error::other)?;
+        let trail = self.trail.latest();
+        while position < trail.position() {
+            let (entries, next) = trail.follow(position).map_err(io::Error::other)?;
             for mut entry in entries {
                 if let Some(more) = additions.remove(&entry.position) {
                     add_to_providers(&mut entry, more);

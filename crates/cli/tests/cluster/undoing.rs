@@ -172,3 +172,38 @@ async fn status_and_doctor_say_that_only_a_restore_lets_a_sealed_cluster_change(
         eventually("the seal is shown", async || says(command, hint).await).await;
     }
 }
+
+#[tokio::test]
+async fn damage_in_the_archive_costs_only_its_own_record_and_what_depends_on_that() {
+    let cluster = Cluster::start(0).await;
+    cluster.write(["ana", "bo", "cy"].map(|it| reader(it).grant())).await;
+    let archiver = cluster.archiver().await;
+    let lost = cluster.inforce("store create a-lost-store --json").run().await.json();
+    cluster.wait_for_archive().await;
+    let dependent = cluster.inforce("apply - --json");
+    let dependent = dependent.feed(r#"{"op":"delete_store","store":"a-lost-store"}"#).await.json();
+    cluster.write([reader("bo").revoke()]).await;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+    let file = cluster.archive_files().pop().unwrap();
+    let mut bytes = std::fs::read(&file).unwrap();
+    let name = bytes.windows(12).position(|it| it == b"a-lost-store").unwrap();
+    bytes[name] ^= 1;
+    std::fs::write(file, bytes).unwrap();
+
+    let restored = cluster.restore_from(0, "--replay --json").await.json();
+    assert!(restored["position"].as_u64() < lost["position"].as_u64(), "{restored}");
+    let missing = restored["left_out_missing"].as_array().unwrap();
+    assert_eq!(missing.len(), 2, "{restored}");
+    for (stretch, write) in missing.iter().zip([lost, dependent]) {
+        let positions = stretch["first"].as_u64()..=stretch["last"].as_u64();
+        assert!(positions.contains(&write["position"].as_u64()), "{restored}");
+    }
+    cluster.wait_for_node(0).await.unwrap();
+    assert_eq!(cluster.export().await.len(), 3);
+    let later = std::path::Path::new(restored["left_out_file"].as_str().unwrap());
+    let applied = cluster.inforce(&format!("apply {}", later.display())).run().await;
+    std::fs::remove_dir_all(later.parent().unwrap()).unwrap();
+    applied.ended(3, "reached nobody");
+    assert_eq!(cluster.export().await, ["ana,read,ward/4", "cy,read,ward/4"]);
+}

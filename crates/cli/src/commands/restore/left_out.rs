@@ -1,4 +1,4 @@
-//! `--left-out`: what the archive holds after `--until`, and how much of that could be read.
+//! `--left-out`: what the archive holds after `--until` or after damage, and how much of that could be read.
 
 use std::io::{self, BufWriter, IntoInnerError, Write};
 use std::path::{Path, PathBuf};
@@ -9,15 +9,21 @@ use inforce_archive::End;
 use inforce_files::AtomicFile;
 use inforce_node::{Omission, Replay};
 
+use super::beyond::{Missing, read_on};
 use super::replay::{Archive, Reach};
 use crate::commands::apply::{END_OF_REPEAT, END_OF_REQUEST};
 use crate::commands::audit::show::describe;
 
+/// The missing stretches that are spelt out. `--json` has them all.
+const SHOWN: usize = 100;
+
 /// A file of the changes that a restore leaves out, and what that file lacks.
 pub(super) struct LeftOut {
-    file: PathBuf,
+    pub(super) file: PathBuf,
     /// Where the file ends. It has a gap only if the archive could not be read to its end.
     pub(super) reach: Reach,
+    /// What it lacks before that.
+    pub(super) missing: Vec<Missing>,
     /// The requests that `apply` cannot repeat, which concern administrators and certificates, or
     /// are too large for the audit trail to list.
     pub(super) others: Vec<AuditEntry>,
@@ -33,12 +39,16 @@ impl LeftOut {
         until: Option<Timestamp>,
         file: &Path,
     ) -> Result<(Self, Omission)> {
-        let mut end = reach.apply(&mut state, archive, until)?;
+        let mut reader = archive.after(&state)?;
+        reach.apply(&mut state, &mut reader, until)?;
         state.begin_omitting();
-        if end.is_none() {
-            end = reach.apply(&mut state, archive, None)?;
-        }
-        reach.gap = end.filter(|end| *end != End::Reached).map(|end| end.to_string());
+        let end = reach.apply(&mut state, &mut reader, None)?.expect("no time has stopped it");
+        let mut missing: Vec<Missing> = Vec::new();
+        reach.gap = match read_on(&mut state, &mut reach, &mut reader, end, &mut missing) {
+            Ok(End::Reached) => None,
+            Ok(end) => Some(end.to_string()),
+            Err(error) => Some(format!("{error:#}")),
+        };
 
         let mut out = BufWriter::new(AtomicFile::create(file)?);
         let mut others = Vec::new();
@@ -51,7 +61,7 @@ impl LeftOut {
             Ok(())
         })?;
         out.into_inner().map_err(IntoInnerError::into_error)?.commit()?;
-        Ok((Self { file: file.to_owned(), reach, others }, omission))
+        Ok((Self { file: file.to_owned(), reach, missing, others }, omission))
     }
 
     pub(super) fn describe(&self) -> Vec<String> {
@@ -65,6 +75,15 @@ impl LeftOut {
                  Revocations since then are not in the file, so repeat them by hand."
             ),
         }];
+        if !self.missing.is_empty() {
+            lines.push(format!(
+                "INCOMPLETE: {file} lacks the following. Give it to `inforce apply`, and then \
+                 repeat by hand the revocations of these times:"
+            ));
+            lines.extend(self.missing.iter().take(SHOWN).map(|it| format!("  {it}")));
+            let more = self.missing.len().saturating_sub(SHOWN);
+            lines.extend((more > 0).then(|| format!("  {more} more, at any later time")));
+        }
         if !self.others.is_empty() {
             lines.push("These requests are left out too, and `apply` cannot repeat them:".into());
             lines.extend(self.others.iter().map(|entry| describe(entry, 1)));

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use inforce_api::{Timestamp, time, unix_ms};
 use inforce_archive::{End, Reader};
 use inforce_link::Signers;
-use inforce_log::Backup;
+use inforce_log::{Backup, Committed};
 use inforce_node::Replay;
 use inforce_protocol::Position;
 use serde::Serialize;
@@ -15,6 +15,23 @@ use serde::Serialize;
 pub(super) struct Archive {
     pub(super) dir: PathBuf,
     pub(super) signers: Signers,
+}
+
+impl Archive {
+    /// The entries that follow `state`.
+    pub(super) fn after(&self, state: &Replay) -> Result<Reader> {
+        let mut signers = self.signers.clone();
+        let verify = move |hash: &_, signature: &_| signers.verify(hash, signature);
+        Reader::open(&self.dir, state.history().clone(), verify)
+            .with_context(|| format!("cannot replay {}", self.dir.display()))
+    }
+}
+
+/// Reads on through damage that has cost no entry.
+pub(super) fn next_entry(reader: &mut Reader) -> Result<Result<&Committed, End>> {
+    const CANNOT: &str = "cannot replay the archive";
+    while reader.peek().context(CANNOT)?.is_err() && reader.salvage().context(CANNOT)? {}
+    reader.peek().context(CANNOT)
 }
 
 /// How far a restore reaches.
@@ -34,20 +51,22 @@ impl Reach {
         Ok(Self { position: backup.position(), time: backup.time().try_into()?, gap })
     }
 
-    /// Replays `archive`, and judges whether anything may be missing after that.
+    /// Replays `archive`, and judges whether anything may be missing after that. Returns whether damage
+    /// has kept it from later entries.
     pub(super) fn extend(
         &mut self,
         state: &mut Replay,
         archive: &Archive,
         until: Option<Timestamp>,
-    ) -> Result<()> {
-        self.gap = match self.apply(state, archive, until)? {
+    ) -> Result<bool> {
+        let end = self.apply(state, &mut archive.after(state)?, until)?;
+        self.gap = match &end {
             None => Some("--until leaves out the rest of the archive".to_owned()),
             Some(End::Reached) if state.is_sealed() => None,
             Some(End::Reached) => Some("the archive ends there, with no seal".to_owned()),
             Some(end) => Some(end.to_string()),
         };
-        Ok(())
+        Ok(matches!(end, Some(End::Hole(..))))
     }
 
     /// A rehearsal or a held cluster lacks all that its own source did, even if it is sealed.
@@ -63,21 +82,16 @@ impl Reach {
         self.gap = Some(format!("the backup is of a rehearsal or a held cluster, {end}"));
     }
 
-    /// Applies the entries in `archive`, up to the first that was appended after `until`. Returns
+    /// Applies the entries of `reader`, up to the first that was appended after `until`. Returns
     /// why the archive gave no more, unless `until` came first.
     pub(super) fn apply(
         &mut self,
         state: &mut Replay,
-        archive: &Archive,
+        reader: &mut Reader,
         until: Option<Timestamp>,
     ) -> Result<Option<End>> {
-        let cannot_read = || format!("cannot replay {}", archive.dir.display());
-        let mut signers = archive.signers.clone();
-        let verify = move |hash: &_, signature: &_| signers.verify(hash, signature);
-        let mut reader = Reader::open(&archive.dir, state.history().clone(), verify)
-            .with_context(cannot_read)?;
         loop {
-            let entry = match reader.peek().with_context(cannot_read)? {
+            let entry = match next_entry(reader)? {
                 Ok(entry) if until.is_some_and(|it| entry.unix_ms() > Some(unix_ms(it))) => {
                     return Ok(None);
                 }
@@ -85,9 +99,13 @@ impl Reach {
                 Err(end) => return Ok(Some(end)),
             };
             state.apply(entry)?;
-            self.position = entry.position;
-            self.time = entry.stamp().and_then(|it| it.witnessed_ms()).map_or(self.time, time);
+            self.advance_to(entry);
             reader.advance();
         }
+    }
+
+    pub(super) fn advance_to(&mut self, entry: &Committed) {
+        self.position = entry.position;
+        self.time = entry.stamp().and_then(|it| it.witnessed_ms()).map_or(self.time, time);
     }
 }
