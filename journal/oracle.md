@@ -111,7 +111,7 @@ These 5 are out of its reach:
 
 | defect | lies in | test |
 | --- | --- | --- |
-| `left_out_stops_at_gap` | the command `restore` | `a_file_of_left_out_changes_that_stops_at_a_gap_or_at_damage_is_called_incomplete` |
+| `left_out_stops_at_gap` | the command `restore` | `a_file_of_left_out_changes_that_spans_a_gap_or_damage_is_called_incomplete` |
 | `neighbour_keeps_the_worker` | the worker | `a_false_claim_is_dropped_with_its_neighbour_but_only_after_the_longest_lease` |
 | `foreign_neighbour_is_believed` | the worker | `a_neighbour_of_another_cluster_is_not_believed` |
 | `scoped_admin_reads_groups` | the handler of `POST /v1/changes` | `a_receipt_tells_nothing_to_an_administrator_who_may_not_read` |

@@ -58,7 +58,7 @@ impl Cluster {
         values
     }
 
-    fn archive_files(&self) -> Vec<PathBuf> {
+    pub(crate) fn archive_files(&self) -> Vec<PathBuf> {
         files(&self.dir().join("archive"), "log")
     }
 
@@ -464,7 +464,7 @@ async fn the_archiver_bridges_damage_in_the_file_that_it_is_writing() {
 }
 
 #[tokio::test]
-async fn a_file_of_left_out_changes_that_stops_at_a_gap_or_at_damage_is_called_incomplete() {
+async fn a_file_of_left_out_changes_that_spans_a_gap_or_damage_is_called_incomplete() {
     let cluster =
         Cluster::start_with(|it| it.node_args = vec!["--snapshot-every=100".into()]).await;
     let archiver = cluster.archiver().await;
@@ -485,10 +485,10 @@ async fn a_file_of_left_out_changes_that_stops_at_a_gap_or_at_damage_is_called_i
 
     let flags = format!("--replay --until {chosen} --left-out later.jsonl");
     let ran = cluster.restore_from(0, &flags).await;
-    ran.ended(0, "INCOMPLETE: later.jsonl stops at position");
+    ran.ended(0, "INCOMPLETE: later.jsonl lacks the following");
     ran.ended(0, "the archive has a gap");
     let later = fs::read_to_string(cluster.dir().join("later.jsonl")).unwrap();
-    assert!(later.contains("\"bo\"") && !later.contains("fired"), "{later}");
+    assert!(later.contains("\"bo\"") && later.contains("fired"), "{later}");
 
     let file = &cluster.archive_files()[0];
     let mut bytes = fs::read(file).unwrap();
@@ -496,7 +496,7 @@ async fn a_file_of_left_out_changes_that_stops_at_a_gap_or_at_damage_is_called_i
     bytes[revocation + 1] = b'c';
     fs::write(file, bytes).unwrap();
     let restored = cluster.restore_from(0, &format!("{flags} --json")).await.json();
-    let why = restored["left_out_reach"]["gap"].as_str();
+    let why = restored["left_out_missing"][0]["why"].as_str();
     assert!(why.is_some_and(|why| why.contains("torn or altered")), "{restored}");
 }
 

@@ -1,5 +1,6 @@
 //! The requests that a restore leaves out come back one by one, as they were made.
 
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use inforce_api::{AuditQuery, Timestamp};
@@ -8,7 +9,7 @@ use reqwest::Method;
 use serde_json::json;
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, eventually, reader, reply};
+use crate::harness::{Cluster, eventually, logged, reader, reply};
 
 #[tokio::test]
 async fn requests_that_were_left_out_are_neither_merged_nor_split() {
@@ -206,4 +207,16 @@ async fn damage_in_the_archive_costs_only_its_own_record_and_what_depends_on_tha
     std::fs::remove_dir_all(later.parent().unwrap()).unwrap();
     applied.ended(3, "reached nobody");
     assert_eq!(cluster.export().await, ["ana,read,ward/4", "cy,read,ward/4"]);
+}
+
+#[tokio::test]
+async fn the_archiver_replaces_a_newest_backup_that_is_damaged() {
+    let cluster = Cluster::start(0).await;
+    let archiver = cluster.archiver().await;
+    archiver.kill();
+    let file = std::fs::File::options().write(true).open(&cluster.backups()[0]).unwrap();
+    file.write_all_at(b"damage", 200).unwrap();
+    archiver.start().unwrap();
+    logged(&archiver, "THE ARCHIVE IS DAMAGED: cannot use").await;
+    eventually("there is another", async || cluster.backups().len() == 2).await;
 }

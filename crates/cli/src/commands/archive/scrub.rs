@@ -1,15 +1,17 @@
-//! Keeps reading what a restore from the newest backup would replay. Nothing can be replayed past
-//! a damaged record, so damage is bridged with a new backup while the nodes still have the changes.
+//! Keeps reading the newest backup, and what a restore from it would replay. Nothing can be restored past
+//! a lost entry, so damage is bridged with a new backup while the nodes still have the changes.
 
 use std::convert::Infallible;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use inforce_api::client::Client;
 use inforce_archive::{Point, Reader};
 use inforce_protocol::Position;
+use rustix::fs::{Advice, fadvise};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -34,30 +36,42 @@ pub(super) struct Scrubber<'a> {
 
 impl Scrubber<'_> {
     pub(super) async fn run(mut self) -> Result<Infallible> {
-        let mut newest: Option<PathBuf> = None;
+        // A wrong date may keep a bad backup the newest, and it must cost only one more.
+        let mut superseded: Option<PathBuf> = None;
         let mut needed: Option<Position> = None;
         let mut completed: Option<Position> = None;
         loop {
             self.end.changed().await?;
             let Some(end) = *self.end.borrow() else { continue };
-            if let Some((_, file)) = newest_backup(self.dir)
-                && newest.replace(file.clone()).as_ref() != Some(&file)
-            {
-                match spawn_blocking(move || backup::open(&file)).await? {
-                    Ok(backup) => needed = Some(backup.position()),
-                    Err(error) => tracing::error!("{error:#}"),
+            let began = Instant::now();
+            let newest = newest_backup(self.dir).map(|it| it.1);
+            let mut checked: Result<()> = Ok(());
+            let mut bad_backup: Option<PathBuf> = None;
+            if let Some(file) = newest.filter(|it| Some(it) != superseded.as_ref()) {
+                let read = file.clone();
+                match spawn_blocking(move || check_backup(&read, end)).await? {
+                    // Only the entries around a backup can show whose it is.
+                    Ok(position) if position > end.mark.position && needed.is_some() => {}
+                    Ok(position) => needed = Some(position),
+                    Err(error) if File::open(&file).is_err() => tracing::error!("{error:#}"),
+                    Err(error) => {
+                        checked = Err(error);
+                        bad_backup = Some(file);
+                    }
                 }
             }
             let from = *needed.get_or_insert(end.mark.position);
             let archive = self.dir.join(ARCHIVE_DIR);
-            let began = Instant::now();
-            let checked = spawn_blocking(move || Reader::check(&archive, from, end)).await?;
+            let replayed = spawn_blocking(move || Reader::check(&archive, from, end)).await?;
             let rest = MIN_REST.max(began.elapsed() * REST_FACTOR);
-            if let Err(why) = checked {
-                tracing::error!("THE ARCHIVE IS DAMAGED: {why}. Taking a backup to go on from.");
+            if let Err(why) = checked.and(replayed.map_err(Into::into)) {
+                tracing::error!("THE ARCHIVE IS DAMAGED: {why:#}. Taking a backup to go on from.");
                 self.has_found_damage.store(true, Ordering::Relaxed);
                 match take_backup(self.client, self.dir, self.output).await {
-                    Ok(backup) => needed = Some(backup.position()),
+                    Ok(backup) => {
+                        needed = Some(backup.position());
+                        superseded = bad_backup.or(superseded);
+                    }
                     Err(error) => tracing::error!("no backup bridges the damage yet: {error:#}"),
                 }
             }
@@ -82,4 +96,15 @@ impl Scrubber<'_> {
         }
         lost.is_ok()
     }
+}
+
+/// The position of the backup in `file`, if it is sound and of the history that the archive `end`s in.
+fn check_backup(file: &Path, end: Point) -> Result<Position> {
+    // The page cache would hide what the disk has lost.
+    _ = File::open(file).map(|it| fadvise(it, 0, None, Advice::DontNeed));
+    let backup = backup::open(file)?;
+    let archive = file.with_file_name(ARCHIVE_DIR);
+    let is_foreign = Reader::contradicts(&archive, end.origin, backup.position(), backup.term());
+    ensure!(!is_foreign.unwrap_or(false), "{} is of another history", file.display());
+    Ok(backup.position())
 }
