@@ -70,6 +70,11 @@ pub fn is_repeat(entry: &AuditEntry) -> bool {
     entry.actor.as_str() == ROOT_ACTOR && entry.id.as_ref().is_some_and(|it| it.starts_with(REPEAT))
 }
 
+/// Whether `change` only tells a held cluster's directory whose request it is in.
+pub fn is_naming(change: &Change) -> bool {
+    Naming::of(&Op::from(change)).is_some()
+}
+
 /// Refuses a release, unless nothing is `lifted`.
 pub(crate) fn admit_release(lifted: &[Change]) -> Result<(), Problem> {
     if lifted.is_empty() {

@@ -1,5 +1,6 @@
 //! `inforce grant`, `revoke` and the other commands that make one change.
 
+mod namings;
 pub(super) mod receipt;
 
 use std::process::ExitCode;
@@ -273,6 +274,7 @@ impl Previewable {
         request.reason = reason.clone().or(request.reason);
         request.dry_run |= self.dry_run;
         let sent = key.client(connection)?.write_with_receipt(&request).await;
+        let sent = sent.map(|reply| namings::pass_over(reply, &request.changes));
         let (reply, heading) = if request.dry_run {
             let reply = sent.context("dry run")?;
             let position = reply.write.position;

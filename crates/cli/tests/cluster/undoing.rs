@@ -220,3 +220,13 @@ async fn the_archiver_replaces_a_newest_backup_that_is_damaged() {
     logged(&archiver, "THE ARCHIVE IS DAMAGED: cannot use").await;
     eventually("there is another", async || cluster.backups().len() == 2).await;
 }
+
+#[tokio::test]
+async fn a_line_for_the_directory_draws_no_warning() {
+    let cluster = Cluster::start(0).await;
+    let leave = |group| json!({"op": "leave", "subject": "bo", "group": group}).to_string();
+    cluster.inforce("apply -").feed(&leave("staff")).await.ended(3, "reached nobody");
+    let applied = cluster.inforce("apply -").feed(&leave("scim/left-out/user-0-1")).await;
+    applied.succeeded();
+    assert!(!applied.stderr.contains("left-out"), "{}", applied.stderr);
+}
