@@ -92,8 +92,10 @@ impl Audit {
         missing: &mut Vec<SegmentMeta>,
     ) -> TrailCopy {
         let mut all_answered = true;
-        let membership = with_state(state, |state| state.head.membership.clone()).await;
-        for peer in membership.nodes.iter().filter(|peer| peer.name != own) {
+        let peers =
+            with_state(state, |it| [&*it.head.membership.nodes, &it.dropped_learners].concat())
+                .await;
+        for peer in peers.iter().filter(|peer| peer.name != own) {
             let fetching =
                 async { self.fetch(&mut dialer.dial(peer, Purpose::Audit).await?, missing).await };
             if let Err(error) = fetching.await {

@@ -172,9 +172,16 @@ impl RosterDriver<'_> {
     /// Only a vouch for `since` shows that a node has been alive and current since then.
     async fn view(&self, members: Members, since: Position) -> View {
         let look = |state: &State| {
-            (state.rosters.clone(), state.former_members.clone(), state.head.history.position())
+            let dropped = Vec::from_iter(state.dropped_learners.iter().map(|it| it.name));
+            (
+                state.rosters.clone(),
+                state.former_members.clone(),
+                dropped,
+                state.head.history.position(),
+            )
         };
-        let (rosters, former_members, applied) = with_state(self.reader.state.clone(), look).await;
+        let (rosters, former_members, dropped_learners, applied) =
+            with_state(self.reader.state.clone(), look).await;
         let service = |name: NodeName| {
             let service = self.reader.leases.service_of(&name)?;
             let vouching = service.vouching && self.reader.leases.vouched_by(&name) >= since;
@@ -189,6 +196,7 @@ impl RosterDriver<'_> {
             roster: rosters.latest().clone(),
             members: members.nodes,
             former_members,
+            dropped_learners,
         }
     }
 }

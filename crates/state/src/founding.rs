@@ -55,6 +55,7 @@ impl State {
 
     /// H1: keeps a backup's grants and position, and gives them a history and a roster of their own.
     pub(crate) fn begin_anew(&mut self, Founding { id, generation, nodes }: Founding) {
+        self.note_dropped_learners(&nodes);
         self.head = self.head.restored(id, generation);
         let roster = Roster(nodes.iter().map(|node| node.name).collect());
         self.rosters = Rosters::default();
@@ -67,10 +68,46 @@ impl State {
         self.set_membership(nodes, roster);
     }
 
+    /// Only if the same voters go on as these `nodes`. A restore's have no business with the old ones.
+    fn note_dropped_learners(&mut self, nodes: &[NodeAddress]) {
+        let Membership { nodes: before, roster, .. } = &*self.head.membership;
+        let gone = Vec::from_iter(before.iter().filter(|it| !nodes.contains(it)).cloned());
+        if gone.iter().any(|it| roster.0.contains(&it.name)) {
+            self.dropped_learners.clear();
+        } else {
+            self.former_members.extend(gone.iter().map(|it| it.name));
+            self.dropped_learners.retain(|it| !gone.contains(it));
+            self.dropped_learners.extend(gone);
+        }
+    }
+
     /// H1: the caches of `origins` may follow this history, and their nodes retire.
     pub(crate) fn replace(&mut self, origins: impl IntoIterator<Item = Origin>) {
         let mut membership = Membership::clone(&self.head.membership);
         membership.replace(origins.into_iter().filter(|it| *it != self.head.history.origin()));
         self.head.membership = Arc::new(membership);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_learner_is_remembered_if_the_same_voters_go_on_without_it() {
+        let node =
+            |number: u64| NodeAddress { name: number.into(), address: format!("host-{number}:1") };
+        let mut state = State::empty().unwrap();
+        state.set_membership([1, 2, 3].map(node).into(), Roster([1, 2].map(Into::into).into()));
+        for (generation, voters, dropped) in
+            [(1, [1, 2], vec![node(3)]), (2, [1, 2], vec![node(3)]), (3, [4, 5], vec![])]
+        {
+            state.begin_anew(Founding {
+                id: generation,
+                generation,
+                nodes: voters.map(node).into(),
+            });
+            assert_eq!(state.dropped_learners, dropped);
+        }
     }
 }

@@ -76,6 +76,9 @@ pub struct State {
     pub mode: Mode,
     /// The nodes that have left, so that removing one again can be told from a misspelling.
     pub former_members: BTreeSet<NodeName>,
+    /// The learners that an excuse or a skip has dropped. One that was leaving may have the only copy of
+    /// the audit trail (R3).
+    pub dropped_learners: Vec<NodeAddress>,
     /// The cluster version (V1).
     pub version: Version,
     /// Servers' tokens and keys.
@@ -185,6 +188,7 @@ impl State {
             revoked_certificates: Vec::new(),
             mode: Mode::default(),
             former_members: BTreeSet::new(),
+            dropped_learners: Vec::new(),
             version: Version::default(),
             enrolments: Enrolments::default(),
             accounts: Accounts::default(),
@@ -263,6 +267,10 @@ impl State {
                 self.head.history.append(Author::Consensus { term, content: &content });
                 if let Some(voters) = voters {
                     self.rosters.change(position, Roster(voters.clone()));
+                }
+                // A removal has waited for a majority to have the trail.
+                if nodes.len() < self.head.membership.nodes.len() {
+                    self.dropped_learners.clear();
                 }
                 let before = self.head.membership.nodes.iter().map(|node| node.name);
                 self.former_members.extend(before.filter(|&it| nodes.iter().all(|n| n.name != it)));

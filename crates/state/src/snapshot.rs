@@ -71,6 +71,7 @@ pub struct ThirdAdditions {
     scopes: Arc<Scopes>,
     source: Option<Arc<Source>>,
     left_out: LeftOut,
+    dropped_learners: Vec<NodeAddress>,
 }
 
 impl State {
@@ -107,6 +108,7 @@ impl State {
         let third = ThirdAdditions {
             staged_amendments: Vec::new(),
             guards: self.guards.clone(),
+            dropped_learners: self.dropped_learners.clone(),
             latest: Some(self.latest),
             scopes: Arc::clone(&self.head.membership.scopes),
             source: self.source.clone(),
@@ -175,6 +177,7 @@ impl State {
             staging: additions.staging,
             last_change: additions.last_change,
             guards: third.guards,
+            dropped_learners: third.dropped_learners,
             source: third.source,
             ..Self::with(ledger)
         };

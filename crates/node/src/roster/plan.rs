@@ -22,6 +22,8 @@ pub(super) struct View {
     pub(super) leader: Option<NodeName>,
     pub(super) members: Vec<NodeAddress>,
     pub(super) former_members: BTreeSet<NodeName>,
+    /// Those of them that a new history has dropped, and that may have the only copy of the trail.
+    pub(super) dropped_learners: Vec<NodeName>,
     pub(super) roster: Roster,
     /// Whether the last roster change is in force, and recorded as such (R1).
     pub(super) is_settled: bool,
@@ -78,6 +80,9 @@ impl View {
             // Until then it stays a member, so that the others can fetch from it.
             Some(name) => (self.lack_of_trail(change.force))
                 .map_or(Step::Change(Change::RemoveLearner(name)), Step::Wait),
+            None if change.remove.is_some_and(|it| self.dropped_learners.contains(&it)) => {
+                self.lack_of_trail(change.force).map_or(Step::Done, Step::Wait)
+            }
             None => Step::Done,
         })
     }
@@ -219,6 +224,7 @@ mod tests {
             leader: Some(1.into()),
             members: (1..=size).map(node).collect(),
             former_members: BTreeSet::new(),
+            dropped_learners: Vec::new(),
             roster: Roster((1..=size).map(Into::into).collect()),
             is_settled: true,
             services: (1..=size).map(|number| (number.into(), FIT)).collect(),
@@ -252,6 +258,17 @@ mod tests {
         assert_eq!(view.step_towards(&change), Ok(Step::Change(Change::RemoveLearner(1.into()))));
         view.former_members.insert(view.members.remove(0).name);
         assert_eq!(view.step_towards(&change), Ok(Step::Done));
+    }
+
+    #[test]
+    fn the_removal_of_a_node_that_an_excuse_has_dropped_still_waits_for_the_trail() {
+        let change = RosterChange { add: Some(node(2)), remove: Some(3.into()), force: false };
+        let mut view = view(2);
+        view.former_members.insert(3.into());
+        view.dropped_learners.push(3.into());
+        assert_eq!(view.step_towards(&change), Ok(Step::Done));
+        view.services.insert(2.into(), Service { trail: TrailCopy::Fetching, ..FIT });
+        waits_for(view.step_towards(&change), "node-2 to fetch the audit trail");
     }
 
     #[test]
