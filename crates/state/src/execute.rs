@@ -14,6 +14,7 @@ use inforce_scim::Operation;
 use super::command::{Command, Edition, FirstSent, Write};
 use super::repeats::Keyless;
 use super::second_edition::spoils_plans;
+use super::shortfalls::Attempt;
 use super::stage::Verdict;
 use super::{At, Consequences, State, register};
 
@@ -67,6 +68,12 @@ impl State {
         command: &Bytes,
         consequences: &mut Consequences,
     ) -> io::Result<Bytes> {
+        let attempt = Attempt::of(fuel, command);
+        if let Some(attempt) = attempt.filter(|&it| self.shortfalls.rule_out(it)) {
+            let sender = Command::decode(command).ok().and_then(|(it, rest)| it.sender(rest));
+            sender.inspect(|it| self.charge(it, command.len(), self.usage(), at.unix_ms));
+            return self.fall_short(attempt);
+        }
         // What a skipped entry would have done may now be left for this one.
         if self.decides_anew(at) {
             return self.execute(at, command, None, consequences);
@@ -89,7 +96,10 @@ impl State {
         }
         let reply = self.execute(at, command, None, consequences);
         consequences.work += self.ledger.take_fuel();
-        reply
+        match (reply?, attempt) {
+            (reply, Some(attempt)) if reply.is_empty() => self.fall_short(attempt),
+            (reply, _) => Ok(reply),
+        }
     }
 
     /// Carries out `write` unless its `search` may be out of date. Then the reply is empty.

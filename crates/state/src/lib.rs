@@ -21,6 +21,7 @@ mod register;
 mod repeats;
 mod scopes;
 mod second_edition;
+mod shortfalls;
 mod skip;
 pub mod snapshot;
 pub mod stage;
@@ -56,6 +57,7 @@ use self::mode::Mode;
 use self::old_leavers::OldLeavers;
 pub use self::repeats::KEYLESS;
 use self::repeats::Repeats;
+use self::shortfalls::Shortfalls;
 use self::stage::{Fork, Guards, Hindsight, Staging};
 
 /// Everything that the log determines. It is the same on every node at the same position.
@@ -94,6 +96,7 @@ pub struct State {
     ceiling: Ceiling,
     old_leavers: OldLeavers,
     repeats: Repeats,
+    shortfalls: Shortfalls,
     staging: Option<Staging>,
     /// The parts of its entry, joined as they come.
     staged_entry: BytesMut,
@@ -198,6 +201,7 @@ impl State {
             ceiling: Ceiling::default(),
             old_leavers: OldLeavers::default(),
             repeats: Repeats::default(),
+            shortfalls: Shortfalls::default(),
             staging: None,
             staged_entry: BytesMut::new(),
             guards: Guards::new(),

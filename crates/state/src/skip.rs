@@ -8,6 +8,7 @@ use inforce_log::{Skipped, Stamp};
 use inforce_rights::{Act, Actor};
 
 use crate::command::Command;
+use crate::shortfalls::Attempt;
 use crate::stage::{StageCommand, Step};
 use crate::{At, Consequences, State};
 
@@ -23,6 +24,10 @@ impl State {
         let at = At { position, unix_ms, lead_ms, ..self.latest };
         let entry = self.after_skip.as_mut().map(|it| std::mem::take(&mut it.skipped));
         let entry = entry.unwrap_or_default();
+        // Or a retry that had changed nothing would now apply, after whatever came in between.
+        if let Ok((Command::Fueled(fuel), command)) = Command::decode(&entry) {
+            Attempt::of(fuel, command).inspect(|&it| self.shortfalls.note(it));
+        }
         let in_force = match Command::decode(&entry) {
             Ok((Command::Stage(command), rest)) if self.only_carries(position, &command) => {
                 self.execute_stage(at, command, entry.slice_ref(rest), consequences)?;

@@ -22,6 +22,7 @@ use super::enrolments::Enrolments;
 use super::mode::Mode;
 use super::old_leavers::OldLeavers;
 use super::repeats::{Repeats, SavedRepeats};
+use super::shortfalls::Shortfalls;
 use super::stage::{Guards, Staging};
 use super::{At, FoundingKind, Source, State};
 
@@ -72,6 +73,7 @@ pub struct ThirdAdditions {
     source: Option<Arc<Source>>,
     left_out: LeftOut,
     dropped_learners: Vec<NodeAddress>,
+    shortfalls: Shortfalls,
 }
 
 impl State {
@@ -108,6 +110,7 @@ impl State {
         let third = ThirdAdditions {
             staged_amendments: Vec::new(),
             guards: self.guards.clone(),
+            shortfalls: self.shortfalls.clone(),
             dropped_learners: self.dropped_learners.clone(),
             latest: Some(self.latest),
             scopes: Arc::clone(&self.head.membership.scopes),
@@ -177,6 +180,7 @@ impl State {
             staging: additions.staging,
             last_change: additions.last_change,
             guards: third.guards,
+            shortfalls: third.shortfalls,
             dropped_learners: third.dropped_learners,
             source: third.source,
             ..Self::with(ledger)
