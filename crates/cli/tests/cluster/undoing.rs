@@ -227,6 +227,6 @@ async fn a_line_for_the_directory_draws_no_warning() {
     let leave = |group| json!({"op": "leave", "subject": "bo", "group": group}).to_string();
     cluster.inforce("apply -").feed(&leave("staff")).await.ended(3, "reached nobody");
     let applied = cluster.inforce("apply -").feed(&leave("scim/left-out/user-0-1")).await;
-    applied.succeeded();
     assert!(!applied.stderr.contains("left-out"), "{}", applied.stderr);
+    applied.succeeded();
 }
