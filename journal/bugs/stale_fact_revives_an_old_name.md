@@ -8,6 +8,8 @@ State: mended.
 
 **Fix.** A receipt keeps the directory as it was before its request, and asks it at leisure. A name that is deactivated, or that a group has given up, is nobody's unless the provider has it now or it has members. No removal from it is `verified`, not even that of the stale fact: the rename may have moved the same fact to the new name.
 
+A tester of this fix found that any tuple on a group, such as its manager's, passed for a member. Only a `join` or a tuple of `member` does now, as `a_stale_manager_is_no_member_of_an_old_name` shows.
+
 The directory also vouches for its groups, so a block on one that is still empty raises no alarm.
 
 **Test.** The ledger's `a_stale_tuple_leaves_a_renamed_users_old_name_nobodys`. In the state, `neither_stale_facts_nor_an_appointment_make_an_old_name_somebodys` and `a_deactivated_user_and_an_empty_group_are_somebody_in_a_request_of_any_size`. The oracle demands the rule too.

@@ -155,11 +155,9 @@ impl Evidence<'_> {
 
     /// Whether `name` has been given up, and neither the provider nor a group with members has it now.
     pub(super) fn is_abandoned(&self, name: &str) -> bool {
-        // Tuples on a user make no group of her.
-        let is_user = || spellings(name).any(|it| it.starts_with("user:"));
         let has_users = |state: &Overlay<'_>, id| {
             let is_shown = |label: &Id| {
-                !state.stores.labels[&label.0].denies_at_home
+                state.stores.labels[&label.0].name.starts_with("group#member@")
                     && state.stores.readers(*label).next().is_some()
             };
             let sets = [Relation::Users, Relation::Usersets].into_iter();
@@ -167,7 +165,7 @@ impl Evidence<'_> {
             let mut tuples = sets.flat_map(|it| state.tuples_if(it, id, is_shown));
             (state.can_read(Relation::Members)
                 && state.edges(Relation::Members, id).next().is_some())
-                || (!is_user() && tuples.any(|it| !state.contains(it.at_home().tombstone())))
+                || tuples.any(|it| !state.contains(it.at_home().tombstone()))
         };
         let is_in_use = |name: Cow<'_, str>| {
             self.is_registered(&name)

@@ -167,3 +167,24 @@ fn a_deactivated_user_and_an_empty_group_are_somebody_in_a_request_of_any_size()
         }
     }
 }
+
+#[test]
+fn a_stale_manager_is_no_member_of_an_old_name() {
+    let [store, mut model, ..] = charts();
+    let groups = &mut model["definition"]["type_definitions"][1];
+    groups["relations"]["manager"] = json!({"this": {}});
+    groups["metadata"]["relations"]["manager"] =
+        json!({"directly_related_user_types": [{"type": "user"}]});
+    let mut node = Node::new();
+    [store, model].into_iter().for_each(|it| node.given([it]));
+    let agency = group("agency", &node.hire(json!({"userName": "ana"})));
+    assert!(node.provision(&agency));
+    assert!(node.provision(&revision_of_group(&agency, json!({"displayName": "firm"}))));
+    for (relation, is_a_group) in [("manager", false), ("member", true)] {
+        node.given([write("user:bo", relation, "group:agency")]);
+        assert_eq!(
+            node.is_verified(write("group:agency#member", "blocked", "chart:17")),
+            is_a_group
+        );
+    }
+}
