@@ -8,7 +8,7 @@ State: mended.
 
 **Fix.** The renamed group itself now keeps a tombstone of being in the old name, which blocks all its members and grants them nothing. Later renames move that along.
 
-A model in which no group can be a member of a group does not read that tombstone. It is written all the same, as the record of the old name, and exports carry it. Each `join`, whoever sends it, then gives its user a tombstone under every such name. Deleting the record says that the rows have caught up.
+A model in which no group can be a member of a group does not read that tombstone. It is written all the same, as the record of the old name, and exports carry it. Each `join`, whoever sends it, then gives its user a tombstone under every such name. That includes the names that its own request records, which a tester of the fix found missing. Deleting the record says that the rows have caught up.
 
 Having checks follow the record would have changed the evaluator, plans, lists and holds. Refusing such a rename would stop the provider, and suspending the group would lock out a whole ward.
 

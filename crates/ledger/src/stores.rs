@@ -8,7 +8,7 @@ mod confinement;
 mod cursor;
 mod diff;
 mod export;
-mod former_groups;
+pub(crate) mod former_groups;
 mod judge;
 mod known_labels;
 mod lists;

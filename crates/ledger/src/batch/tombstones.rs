@@ -6,12 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inforce_api::FactKind;
 use inforce_index::{Edge, Id, Relation, Space};
 
 use super::{Batch, PRESENT, Step};
 use crate::effects::Implication;
+use crate::stores::former_groups::MAX_FORMER_NAMES;
 use crate::{Edition, Effects, Op};
 
 impl Batch<'_> {
@@ -47,13 +48,32 @@ impl Batch<'_> {
         }
         let view = self.view;
         for copy in Vec::from_iter(self.stores.missing_former_names().cloned()) {
+            let renames = self.renames(ops, Id(copy.labels[1]));
+            let leaves =
+                ops.iter().take_while(|_| !renames.is_empty()).filter_map(|op| match *op {
+                    Op::Leave { subject, group } => {
+                        Some((subject, view.id(Space::Subject, group)?))
+                    }
+                    _ => None,
+                });
+            let leaves = HashSet::from_iter(leaves);
             let mut groups = HashMap::default();
             for op in ops {
                 let Op::Join { subject, group } = *op else { continue };
+                let recent = renames.get(group).map_or(&[][..], Vec::as_slice);
+                // The rename itself leaves tombstones for the members that it moves.
+                if recent
+                    .iter()
+                    .take(MAX_FORMER_NAMES + 1)
+                    .any(|&old| leaves.contains(&(subject, old)))
+                {
+                    continue;
+                }
                 let look_up = || {
-                    let id = view.id(Space::Subject, group)?;
-                    let former = copy.former_names(view, id);
-                    former.as_ref().is_none_or(|it| !it.is_empty()).then_some((id, former))
+                    let stored = view.id(Space::Subject, group);
+                    let former = copy.former_names(view, stored, recent);
+                    let has_any = former.as_ref().is_none_or(|it| !it.is_empty());
+                    has_any.then(|| (self.built_id(Space::Subject, group), former))
                 };
                 let Some((id, former)) = groups.entry(group).or_insert_with(look_up) else {
                     continue;
@@ -76,6 +96,23 @@ impl Batch<'_> {
                 }
             }
         }
+    }
+
+    /// The former names that `ops` themselves record for each group, by tombstones of `nesting`.
+    fn renames(&mut self, ops: &[Op<'_>], nesting: Id) -> HashMap<String, Vec<Id>> {
+        let mut renames = HashMap::<_, Vec<_>>::default();
+        for op in ops {
+            if let Op::WriteTuple { tombstone: true, tuple, .. } = *op
+                && self.stores.home(self.view, tuple).is_some_and(|it| it.label == nesting)
+                && let Some([group, old]) = op.ends()
+            {
+                renames
+                    .entry(group.to_string())
+                    .or_default()
+                    .push(self.built_id(Space::Subject, &old));
+            }
+        }
+        renames
     }
 
     pub(super) fn let_deny(&mut self, label: Id) {

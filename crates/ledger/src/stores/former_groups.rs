@@ -3,12 +3,14 @@
 //! The group keeps a tombstone of being in each name that it has had. A model in which groups contain
 //! groups reads that. For the sake of any other, each new member gets such tombstones of her own.
 
+use std::collections::BTreeSet;
+
 use inforce_index::{Edge, Id, Relation, View};
 
 use super::{MembershipCopy, Store, Stores};
 
 /// Whoever joins a group that has had more names is suspended instead.
-const MAX_FORMER_NAMES: usize = 16;
+pub(crate) const MAX_FORMER_NAMES: usize = 16;
 
 impl Stores {
     /// Whether the rows of `store` may block groups, under a model that reads no group in a group.
@@ -31,11 +33,19 @@ impl Stores {
 }
 
 impl MembershipCopy {
-    /// The names that `group` has had, unless they are too many.
-    pub(crate) fn former_names(&self, view: View<'_>, group: Id) -> Option<Vec<Id>> {
-        let above = view.run_from(Edge::link(Relation::Nestings, group, Id(self.labels[1])));
-        let former = above.filter(|it| view.contains(it.at_home().tombstone()));
-        let former = Vec::from_iter(former.map(|it| it.action).take(MAX_FORMER_NAMES + 1));
+    /// The names that `group` has had, with some `recent` ones that `view` lacks, unless they are too many.
+    pub(crate) fn former_names(
+        &self,
+        view: View<'_>,
+        group: Option<Id>,
+        recent: &[Id],
+    ) -> Option<BTreeSet<Id>> {
+        let above =
+            |group| view.run_from(Edge::link(Relation::Nestings, group, Id(self.labels[1])));
+        let stored =
+            group.into_iter().flat_map(above).filter(|it| view.contains(it.at_home().tombstone()));
+        let stored = stored.map(|it| it.action).take(MAX_FORMER_NAMES + 1);
+        let former = BTreeSet::from_iter(stored.chain(recent.iter().copied()));
         (former.len() <= MAX_FORMER_NAMES).then_some(former)
     }
 }

@@ -188,3 +188,18 @@ fn a_stale_manager_is_no_member_of_an_old_name() {
         );
     }
 }
+
+#[test]
+fn whoever_joins_in_the_request_that_renames_a_group_is_blocked_under_each_old_name() {
+    let mut node = with_flat_groups();
+    node.given([json!({"op": "supply", "store": "s", "relation": "chart#blocked"})]);
+    let [ana, bo] = ["ana", "bo"].map(|it| node.hire(json!({"userName": it})));
+    let agency = group("0", &ana);
+    assert!(node.provision(&agency));
+    let members = json!([{"value": id_of(&bo).to_string()}]);
+    for new in [json!({"displayName": "1"}), json!({"displayName": "2", "members": members})] {
+        assert!(node.provision(&revision_of_group(&agency, new)));
+    }
+    let reads = ["0", "1", "2", "3"].map(|it| reads_row_that_blocks(&node, "user:bo", it));
+    assert_eq!(reads, [false, false, false, true]);
+}
