@@ -8,7 +8,7 @@ State: open.
 
 **Fix, in part.** From the third edition on, `active: true` reactivates every administrator who is that user and no other, unless her name is or was a user's.
 
-**What remains.** The first way. For a sign-in, [no design can mend it](../undecidable-cases.md#requests-and-rights). Appoint her under her new name, or under her `externalId`.
+**What remains.** The first way. For a sign-in no design can mend it. A token that says `Bo` may be hers, or that of a newcomer whom the provider has given the name and not yet sent. The token and the state are the same, and the newcomer would get her rights. Appoint her under her new name, or under her `externalId`.
 
 Her API tokens could be told from a newcomer's, but we built nothing for them. They would have to ignore the old name's deactivation. That is the same fact as `join Bo scim/deactivated`, by which an operator locks her out, and which would then succeed and leave her in.
 

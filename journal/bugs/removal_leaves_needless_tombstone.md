@@ -1,6 +1,6 @@
 # A block on a group can deny somebody whom the provider took out of it earlier
 
-State: mended, as far as [any design can](../undecidable-cases.md#requests-and-rights).
+State: mended for teams. For rows it is [a limit](../../docs/limits.md#an-identity-provider), for the reason below.
 
 **How it showed.** An independent tester of the fixes found it. The nurses were in a team that the model could block. The provider took Ana out of the nurses, and a later block on them denied her. The same happens with any group once a supplied relation can block groups.
 

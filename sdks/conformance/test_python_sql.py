@@ -281,6 +281,8 @@ def test_a_row_that_blocks_a_person_in_any_case_is_left_out(engine, django_model
         ]
         expected = [nth for nth, it in enumerate(checks) if it]
         assert BARRED.index(person) not in expected
+        assert {0, BARRED.index(PEOPLE[person][-1])} <= {*expected}
+        assert person == "4711" or BARRED.index(PEOPLE[person][0]) not in expected
         plan = store.plan(user, "can_read", "note", columns={"barred": Link("barred", many=many)})
 
         barred = Field("b.barred", from_="memos b", where="b.id = memos.id") if many else "barred"

@@ -142,14 +142,9 @@ async fn assert_recorded_answers(cluster: &Cluster) {
         ("store-2.jsonl", "export --store store-2"),
     ] {
         let mut expected = recorded(file);
-        // Once the sweep has come to the deactivated `Jo`, a copy locks her out in lower case too.
-        for day in [1, 2].into_iter().filter(|_| recorded(file).contains(r#""subject":"Jo-1""#)) {
-            let line = format!("{{\"op\":\"suspend\",\"subject\":\"jo-{day}\"}}\n");
-            eventually("she is one person", async || export(command).await.contains(&line)).await;
-            expected.push_str(&line);
-        }
         if let Some(creation) = expected.lines().find(|it| it.contains("create_store")) {
             let id = &serde_json::from_str::<Value>(creation).unwrap()["id"];
+            // Listing the deactivated `Jo` has a copy lock her out in lower case too.
             let mut users = vec!["Jo-1", "Jo-2", "di-1", "di-2", "ed-1", "ed-2"];
             users.retain(|it| !it.starts_with("Jo") || expected.contains(it));
             let has_them = async || people_in(&export(command).await).1 == users;

@@ -384,7 +384,7 @@ impl Scene<'_> {
         self.coverage.note_if(said > 0, Seen::PeopleReached);
         if !receipt.reached_nobody.is_empty() {
             self.coverage.note(Seen::ReachedNobody);
-            let is_somebody = self.is_somebody(name.entity) && !self.is_given_up(name.entity);
+            let is_somebody = self.is_somebody(name.entity) && !self.is_abandoned(name.entity);
             ensure!(least == 0 || !is_somebody, "it has locked somebody out");
             let is_user = name.entity.kind() == Type::User
                 && self.after.world.provisioned.contains(&name.entity);

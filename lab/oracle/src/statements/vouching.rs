@@ -80,8 +80,11 @@ impl Scene<'_> {
             if let Change::DeleteTuple(_, tuple) = change { Some(tuple.object) } else { None };
         let mut names = change.mentions().subjects.into_iter().take(1).chain(object);
         match *change {
-            _ if names
-                .any(|it| self.is_given_up(it) && !self.before.world.provisioned.contains(&it)) =>
+            Change::Revoke(_)
+            | Change::Leave(_)
+            | Change::DeleteTuple(..)
+            | Change::RevokeAll(_)
+                if names.any(|it| self.is_abandoned(it)) =>
             {
                 true
             }
@@ -92,7 +95,11 @@ impl Scene<'_> {
             }
             Change::WriteTuple(new) => {
                 self.after.world.stores[&new.store].can_deny(new.tuple)
-                    && (new.tuple.user.entity().is_some_and(|it| !self.is_somebody(it))
+                    && (new
+                        .tuple
+                        .user
+                        .entity()
+                        .is_some_and(|it| !self.is_somebody(it) || self.is_abandoned(it))
                         || self.is_given_up(new.tuple.object))
             }
             _ => is_unchanged && !self.is_repeat(change) && !self.has_known_names(change),
@@ -141,7 +148,7 @@ impl Scene<'_> {
     }
 
     /// Whether the provider has renamed or deleted whoever had this name.
-    pub(super) fn is_given_up(&self, entity: Entity) -> bool {
+    fn is_given_up(&self, entity: Entity) -> bool {
         let has = |it: &Moment| it.world.provisioned.contains(&entity);
         let mut memberships = self.before.world.memberships.iter();
         let is_deactivated = memberships
@@ -150,6 +157,14 @@ impl Scene<'_> {
             Type::User => is_deactivated && !has(self.before),
             _ => is_deactivated || self.earlier().windows(2).any(|it| has(&it[0]) && !has(&it[1])),
         }
+    }
+
+    /// The same, unless the provider has that name again, or it has members.
+    pub(super) fn is_abandoned(&self, entity: Entity) -> bool {
+        let world = &self.before.world;
+        self.is_given_up(entity)
+            && !world.provisioned.contains(&entity)
+            && world.memberships.iter().all(|it| it.above.entity != entity)
     }
 
     fn may_grant(&self, store: StoreName, tuple: Tuple) -> bool {
