@@ -23,4 +23,4 @@ State: mended.
 
 **Test.** In the ledger, `a_filter_excludes_mixed_case_beyond_ascii`, `a_filter_excludes_the_rows_that_block_a_spelling_which_no_fact_mentions` and `only_a_persons_own_name_is_excluded_in_any_case`. The model's `filter::folding::` tries every character, and every order of 4 among 13 awkward ones. `test_a_row_that_blocks_a_person_in_any_case_is_left_out` holds the query to checks on both databases, through each adapter. `test_the_form_of_cerbos_is_refused_if_a_row_may_block_another_spelling` shows the error.
 
-**Cost.** Such a list takes 5 parameters, and a pattern's match for each row that blocks somebody. An application whose rows block a provider's users cannot use Cerbos's form.
+**Cost.** Such a list takes 5 parameters, and a pattern's match for each row that blocks somebody. An application whose rows block a provider's users cannot use Cerbos's form. PostgreSQL charges the recursive query to every row, which sets off its JIT. A tester of the fix counted among 400,000 rows in 174 to 253 ms, against 27 ms before and 55 ms with `jit = off`.
