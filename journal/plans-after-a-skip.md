@@ -24,4 +24,3 @@ Looking ahead was not enough. It cannot tell an attempt that applied from one th
 
 - The log has a provider's staged request only as the write and the amendments that it came to. They go by names, so they reach the right people, but they are not worked out again.
 - If a leader died just after an overtaken commit, the log does not show that it was overtaken, and the request applies there. Its sender was told that the outcome is unknown.
-- If a node died just after a retry was committed, [nothing says that the first attempt had applied](bugs/skip_moves_a_request_to_its_retry.md).

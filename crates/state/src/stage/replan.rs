@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 use super::{Judgement, StageCommand, Step, Verdict};
 use crate::command::{Command, Provision, Write};
 use crate::execute::unreadable;
+use crate::shortfalls::Attempt;
 use crate::{At, Consequences, State};
 
 /// What the entries after an attempt show to have become of it.
@@ -63,6 +64,9 @@ fn request_in(entry: &[u8]) -> Option<Effort> {
 struct Attempts {
     /// The last attempt so far of each effort, with its number if it is a stage's step.
     latest: HashMap<Effort, (Position, u32)>,
+    /// The attempts of each write that none with [more fuel](crate::shortfalls) has followed yet, and
+    /// their own fuel.
+    fueled: HashMap<Effort, Vec<(Position, u32)>>,
     open_stage: Option<u64>,
     /// Its stage, and its number there.
     first_step: Option<(u64, u32)>,
@@ -81,10 +85,18 @@ impl Attempts {
         self.hindsight.undecided.extend(earlier.filter(|it| it.1 < rank).map(|it| it.0));
     }
 
-    /// The entry at `position` works on `request`. An earlier attempt keeps the fuel that it had.
-    fn work_on(&mut self, request: Option<Effort>, position: Position) {
+    /// The attempts of `request` so far that had less than this `fuel` have run out.
+    fn outdo(&mut self, request: &Effort, fuel: u32) {
+        let earlier = self.fueled.get_mut(request).into_iter();
+        let with_less = earlier.flat_map(|all| all.extract_if(.., |it| it.1 < fuel));
+        self.hindsight.undecided.extend(with_less.map(|it| it.0));
+    }
+
+    /// The entry at `position` works on `request`. An earlier attempt that had run out keeps its fuel.
+    fn work_on(&mut self, request: Option<Effort>, position: Position, fuel: u32) {
         self.go_on(request.clone(), u32::MAX);
         if let Some(request) = request {
+            self.outdo(&request, fuel);
             self.requests.insert(position, request.clone());
             self.of_request.entry(request).or_default().push(position);
         }
@@ -114,16 +126,21 @@ impl Attempts {
         let Ok((command, rest)) = Command::decode(entry) else { return };
         let mut attempt = None;
         match command {
-            Command::Fueled(_) => {
-                self.work_on(request_in(rest), position);
-                attempt = request_in(rest).map(|it| (it, 0));
+            Command::Fueled(fuel) => {
+                self.work_on(request_in(rest), position, fuel);
+                match request_in(rest) {
+                    Some(write) if Attempt::of(fuel, rest).is_some() => {
+                        self.fueled.entry(write).or_default().push((position, fuel));
+                    }
+                    other => attempt = other.map(|it| (it, 0)),
+                }
             }
             Command::Write { .. } | Command::Provision(_) | Command::Act(..) => {
-                self.work_on(request_in(entry), position);
+                self.work_on(request_in(entry), position, u32::MAX);
             }
-            Command::SearchedInSecond(_) => self.work_on(request_in(rest), position),
+            Command::SearchedInSecond(_) => self.work_on(request_in(rest), position, u32::MAX),
             Command::Searched(search) => {
-                self.work_on(request_in(rest), position);
+                self.work_on(request_in(rest), position, u32::MAX);
                 self.go_on(Some(Effort::Job(search.premise.job)), u32::MAX);
                 attempt = Some((Effort::Job(search.premise.job), 0));
             }
@@ -135,7 +152,7 @@ impl Attempts {
                 if let Step::Bytes = step {
                     self.staged.entry(id).or_insert_with(|| request_in(rest));
                 }
-                self.work_on(self.staged.get(&id).cloned().flatten(), position);
+                self.work_on(self.staged.get(&id).cloned().flatten(), position, u32::MAX);
                 if let Step::Commit(_) | Step::CommitInSecond(..) = step {
                     attempt = Some((Effort::Stage(id), nth));
                 }
@@ -144,7 +161,10 @@ impl Attempts {
                 self.go_on(self.open_stage.map(Effort::Stage), u32::MAX);
             }
             Command::Stage(StageCommand::Open { id, .. }) => self.open_stage = Some(id),
-            Command::Declined(of) if rest.is_empty() => _ = self.hindsight.undecided.insert(of),
+            Command::Declined(of) if rest.is_empty() => {
+                self.requests.get(&of).cloned().inspect(|it| self.outdo(it, u32::MAX));
+                self.hindsight.undecided.insert(of);
+            }
             Command::Declined(of) => self.decline(of, &Bytes::copy_from_slice(rest)),
             _ => {}
         }

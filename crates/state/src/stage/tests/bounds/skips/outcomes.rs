@@ -192,6 +192,50 @@ fn a_request_that_now_needs_more_fuel_does_not_move_to_its_retry() {
     assert!(node.allows("ana") && !node.allows("locum"));
 }
 
+fn nurses_may(actions: usize) -> Value {
+    let actions = Value::from_iter((0..actions).map(|it| format!("action-{it}")));
+    json!({"op": "define_role", "role": "nurse", "actions": actions})
+}
+
+#[test]
+fn a_request_does_not_move_to_a_retry_that_was_never_answered() {
+    for is_retry_costly in [false, true] {
+        let mut leader = Leader::new();
+        leader.given([nurses_may(500)]);
+        let mut logger = Logger::after(leader);
+        logger.log(write([nurses_may(1)]));
+        let changes = [nurses_may(2), on_ward("grant", "locum"), on_ward("grant", "ana")];
+        let request = write(changes);
+        assert_eq!(reply(&logger.log(command::fueled(600, &request))), APPLIED);
+        logger.log(write([on_ward("revoke", "locum")]));
+        let retry = logger.log(command::fueled(if is_retry_costly { 1 } else { 600 }, &request));
+        assert!(matches!(reply(&retry), Ok(Outcome::Repeated { .. })));
+        for (skipped, is_applied) in [(0, true), (1, false), (3, true)] {
+            let node = logger.without(skipped);
+            assert_eq!(
+                ["ana", "locum"].map(|it| node.allows(it)),
+                [is_applied, false],
+                "{skipped}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_request_that_has_run_out_applies_only_with_more_fuel() {
+    let mut leader = Leader::new();
+    leader.given([nurses_may(500)]);
+    let mut logger = Logger::after(leader);
+    logger.log(write([on_ward("grant", "a-new-name")]));
+    let request = write([nurses_may(2), on_ward("revoke", "ana")]);
+    assert!(logger.log(command::fueled(600, &request)).is_empty());
+    logger.log(write([nurses_may(1), on_ward("grant", "ana")]));
+    logger.leader = logger.leader.twin();
+    assert!(logger.log(command::fueled(600, &request)).is_empty());
+    assert_eq!(reply(&logger.log(command::fueled(601, &request))), APPLIED);
+    assert!(!logger.without(0).allows("ana"));
+}
+
 #[test]
 fn the_record_of_a_skip_says_when_earlier_entries_were_in_force() {
     let in_force = InForceStamp { position: Position(1), unix_ms: 7 };
