@@ -6,6 +6,6 @@ State: mended.
 
 **Cause.** Batches were cut by count alone, and all models were asked for at once.
 
-**Fix.** A batch also ends at the limit on contexts, unless its changes must apply together. Models are read one at a time.
+**Fix.** A batch also ends at the limit on contexts. A page of changes must apply together, so the pages are halved until one fits. An independent tester of the fix found that second case, which has no test. Models are read one at a time.
 
 **Test.** The cluster's `large_models_and_much_context_are_copied`.

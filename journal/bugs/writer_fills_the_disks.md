@@ -12,4 +12,6 @@ State: mended.
 
 **Cost.** Gossip has one more field. While the disks are short, a large request needs the root token.
 
+**Review.** An independent tester of the fix spent a provider's ration, and then let the disks fill further. Its deactivations got a 429, since they shared an account with its other writes. Lock-outs and revocations now have one each.
+
 **What remains.** Root can fill the disks, and so can dozens of administrators together. Each new leader gives out new rations of what is left then.

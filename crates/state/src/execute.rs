@@ -273,7 +273,7 @@ impl State {
                 let is_kept = &|id, expires_at| {
                     at.edition >= Edition::Third
                         && (inforce_api::time(at.witnessed_ms()) < expires_at
-                            || self.enrolments.rely_on(id, now_ms))
+                            || self.enrolments.rely_on(id, at.witnessed_ms()))
                 };
                 let administrators = Arc::make_mut(&mut self.administrators);
                 let done = self.mode.admit_act(&act.action).and_then(|()| {

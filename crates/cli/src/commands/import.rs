@@ -97,7 +97,9 @@ pub(super) async fn send(
     let mut last = client.write(&WriteRequest::new(Vec::new())).await?;
     // Another may have lost the earlier batches, and with them what blocks the later ones.
     let client = &client.in_history(last.token.origin);
-    source.memberships.ensure_they_grant_nothing(client).await?;
+    if !resume {
+        source.memberships.ensure_they_grant_nothing(client).await?;
+    }
     let sender = client.whoami().await?.name;
     let bookmark = Bookmark::open(source.digest, last.token.origin, sender, resume)?;
     let grants = source.grants;

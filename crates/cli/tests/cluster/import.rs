@@ -260,7 +260,14 @@ async fn a_stores_export_gives_nobody_the_grants_of_a_group() {
     let is_copied = async || old.inforce("store list").run().await.succeeded().contains("follows");
     eventually("the memberships are copied", is_copied).await;
     let export = old.inforce("export --store h").run().await.succeeded();
-    new.run_all(&["grant group/firm read payroll", "join bo group/firm"]).await;
+    let other = Cluster::start(0).await;
+    other.hospital(&["group:firm#member treats patient:1"]).await;
+    other.run_all(&["store bind h member"]).await;
+    other.inforce("import -").feed(&export).await.ended(1, r#"into "group/firm""#);
+    new.run_all(&["grant group/firm read payroll", "join bo group/firm", "suspend group/firm"])
+        .await;
+    new.inforce("import -").feed(&export).await.ended(1, r#"into "group/firm""#);
+    new.run_all(&["resume group/firm"]).await;
     new.inforce("import -").feed(&export).await.ended(1, r#"put "mal" into "group/firm""#);
     new.inforce("explain mal read payroll").run().await.ended(0, "no grant");
     new.run_all(&["join mal group/firm"]).await;

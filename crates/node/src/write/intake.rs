@@ -194,7 +194,7 @@ impl Batch {
     pub(super) fn take_ration(&self, writer: &Writer) -> Result<(), Unlogged> {
         let demand = &self.note.demand;
         let bytes = self.commands.iter().map(|it| it.len() as u64).sum();
-        let fits = writer.take_ration(&demand.caller, bytes, demand.lane <= Lane::Revocation);
+        let fits = writer.take_ration(&demand.caller, bytes, demand.lane);
         fits.then_some(()).ok_or(Unlogged::Rationed)
     }
 }

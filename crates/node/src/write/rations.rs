@@ -3,7 +3,7 @@
 //! An allowance bounds only a rate, and the trail is kept for a year. Free space is no part of the
 //! replicated state, so the leader keeps these accounts in its memory.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::Writer;
+use super::scheduler::Lane;
 
 const MEASURE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -27,22 +28,21 @@ const SMALL_DISK_DIVISOR: u64 = 4;
 /// room in the log and again in the trail.
 const RATION_DIVISOR: u64 = 64;
 
-/// What each administrator has logged since the disks ran short.
+/// What each administrator has logged in each lane since the disks ran short. What is left shrinks,
+/// so with one account her earlier grants would use up the room for her lock-outs.
 #[derive(Default)]
-pub(crate) struct Rations(Mutex<HashMap<Arc<str>, u64>>);
+pub(crate) struct Rations(Mutex<BTreeMap<(Arc<str>, Lane), u64>>);
 
 impl Rations {
     /// Charges `sender` for `bytes`, if their ration of what is `left` has room for them.
-    /// Revocations have as much again, as they have of an allowance.
-    fn take(&self, left: Option<u64>, sender: &Arc<str>, bytes: u64, is_protective: bool) -> bool {
+    fn take(&self, left: Option<u64>, sender: &Arc<str>, bytes: u64, lane: Lane) -> bool {
         let mut all = self.0.lock();
         let Some(left) = left else {
             all.clear();
             return true;
         };
-        let ration = left / RATION_DIVISOR;
-        let taken = all.entry(sender.clone()).or_default();
-        let fits = *taken + bytes <= if is_protective { 2 * ration } else { ration };
+        let taken = all.entry((sender.clone(), lane.min(Lane::Ordinary))).or_default();
+        let fits = *taken + bytes <= left / RATION_DIVISOR;
         if fits {
             *taken += bytes;
         }
@@ -52,9 +52,9 @@ impl Rations {
 
 impl Writer {
     /// Whether the disks have room for `bytes` more from `sender`. Root must be able to clean up.
-    pub(super) fn take_ration(&self, sender: &Arc<str>, bytes: u64, is_protective: bool) -> bool {
+    pub(super) fn take_ration(&self, sender: &Arc<str>, bytes: u64, lane: Lane) -> bool {
         !self.rights.get().administrators.contains(sender)
-            || self.rations.take(self.last_room(), sender, bytes, is_protective)
+            || self.rations.take(self.last_room(), sender, bytes, lane)
     }
 
     fn last_room(&self) -> Option<u64> {
@@ -109,19 +109,23 @@ mod tests {
         let rations = Rations::default();
         let [mallory, ana] = ["mallory", "ana"].map(Arc::from);
         let mut left = WORKING_BYTES;
-        for is_protective in [false, true] {
+        for lane in [Lane::Ordinary, Lane::Revocation] {
             let before = left;
-            while rations.take(Some(left), &mallory, 1_000, is_protective) {
+            while rations.take(Some(left), &mallory, 1_000, lane) {
                 left = left.checked_sub(4_000).expect("one writer has filled the disks");
             }
             assert!(left < before, "her grants have kept her from revoking");
         }
         assert!(left > WORKING_BYTES / 4 * 3);
-        assert!(rations.take(Some(left), &ana, 1_000, false));
-        assert!(!rations.take(Some(left), &ana, left, true));
+        assert!(rations.take(Some(left / 100), &mallory, 1_000, Lane::LockOut));
+        assert!(rations.take(Some(left), &ana, 1_000, Lane::Ordinary));
+        assert!(!rations.take(Some(left), &ana, left, Lane::LockOut));
 
-        assert!(rations.take(None, &mallory, 1_000, false));
-        assert!(rations.take(Some(left), &mallory, 1_000, false), "an old shortage still counts");
+        assert!(rations.take(None, &mallory, 1_000, Lane::Ordinary));
+        assert!(
+            rations.take(Some(left), &mallory, 1_000, Lane::Ordinary),
+            "an old shortage still counts"
+        );
     }
 
     #[test]

@@ -1,11 +1,11 @@
 //! A bound store's export has memberships, since its blocks reach people through them. They hold in
-//! the whole cluster, so they must not bring anybody grants that have nothing to do with the store.
+//! the whole cluster, so they must not bring anybody access that has nothing to do with the store.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
 use inforce_api::client::Client;
-use inforce_api::{Change, Name, PageSize, PermissionsQuery, WriteRequest};
+use inforce_api::{Change, Name, NameKind, NamesQuery, PageSize, PermissionsQuery, WriteRequest};
 
 /// A dry run of this many joins is a small request.
 const TRIED_AT_ONCE: usize = 500;
@@ -27,17 +27,17 @@ impl Memberships {
         }
     }
 
-    /// Fails if somebody would be new to a group that has grants in the cluster.
+    /// Fails if somebody would be new to a group that is in use in the cluster.
     pub(super) async fn ensure_they_grant_nothing(&self, client: &Client) -> Result<()> {
         for (group, members) in self.members.iter().filter(|_| self.is_of_bound_store) {
-            if !has_grants(client, group).await? {
+            if !has_plain_facts(client, group).await? && !may_have_access(client, group).await? {
                 continue;
             }
             for members in members.chunks(TRIED_AT_ONCE) {
                 if let Some(member) = first_newcomer(client, group, members).await? {
                     bail!(
                         "the export would put {member:?} into {group:?}, and \
-                         so give them that group's grants in this cluster. If they belong there, \
+                         so give them that group's access in this cluster. If they belong there, \
                          add them first; otherwise delete that `join` from the file"
                     );
                 }
@@ -47,20 +47,32 @@ impl Memberships {
     }
 }
 
-async fn has_grants(client: &Client, group: &Name) -> Result<bool> {
+/// A suspended group has no access to list, but this finds it.
+async fn has_plain_facts(client: &Client, group: &Name) -> Result<bool> {
+    let query = NamesQuery {
+        kind: NameKind::Subject,
+        prefix: group.to_string(),
+        contains: String::new(),
+        after: None,
+        limit: PageSize::try_from(1)?,
+    };
+    Ok(client.names(&query).await?.names.contains(group))
+}
+
+async fn may_have_access(client: &Client, group: &Name) -> Result<bool> {
     let mut query = PermissionsQuery {
         subject: group.clone(),
         action: None,
-        only_stores: false,
+        only_stores: true,
         after: None,
         limit: PageSize::try_from(1)?,
     };
     loop {
         let page = client.permissions(&query).await?;
+        let has_rows = !page.access.is_empty() || !page.left_out.is_empty();
         query.after = page.next;
-        // The rows of grants come before those of stores.
-        if !page.access.is_empty() || query.after.is_none() {
-            return Ok(page.access.iter().any(|it| it.store.is_none()));
+        if has_rows || query.after.is_none() {
+            return Ok(has_rows);
         }
     }
 }

@@ -18,6 +18,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use inforce_api::client::Client;
 use inforce_api::{Change, OldCondition, ProblemKind, StoreName, Ulid, WriteReply, WriteRequest};
+use inforce_ledger::{MAX_CONDITION_BYTES, condition_bytes};
 use inforce_model::{Condition, Plan, Tuple, TupleCondition};
 use inforce_openfga::{Model, Operation, ReadChanges, TupleKey};
 use serde::Serialize;
@@ -100,8 +101,6 @@ struct Migration {
     batch: Vec<Change>,
     /// Those of the batch.
     context_bytes: usize,
-    /// Whether what is being queued must apply in one request.
-    is_atomic: bool,
     tally: Tally,
 }
 
@@ -133,7 +132,6 @@ pub(super) async fn run(args: Args, output: Output) -> Result<()> {
         newest: None,
         batch: Vec::new(),
         context_bytes: 0,
-        is_atomic: false,
         tally: Tally::default(),
     };
     let copied = tokio::select! {
@@ -277,8 +275,16 @@ impl Migration {
     /// Copies the tuples that have changed since the last time.
     async fn catch_up(&mut self) -> Result<()> {
         loop {
-            let changes = self.source.next_changes(&mut self.place).await?;
+            let mut place = self.place.clone();
+            let changes = self.source.next_changes(&mut place).await?;
             let tuples = self.source.current(&changes).await?;
+            let conditions = tuples.iter().filter_map(|it| it.tuple.as_ref()?.condition.as_ref());
+            let bytes = conditions.map(|it| condition_bytes(&it.context)).sum::<usize>();
+            if bytes > MAX_CONDITION_BYTES && place.page_size.get() > 1 {
+                self.place.page_size = (place.page_size.get() / 2).try_into()?;
+                continue;
+            }
+            self.place = place;
             self.copy_models().await?;
             if changes.is_empty() {
                 return self.flush().await;
@@ -287,11 +293,9 @@ impl Migration {
             if self.batch.len() + tuples.len() >= BATCH || self.context_bytes > 0 {
                 self.flush().await?;
             }
-            self.is_atomic = true;
             for current in tuples {
                 self.update(current).await?;
             }
-            self.is_atomic = false;
             self.tally.changes += changes.len() as u64;
         }
     }
@@ -395,7 +399,7 @@ impl Migration {
 
     async fn queue(&mut self, change: Change) -> Result<()> {
         let bytes = context_bytes(&change);
-        if !self.is_atomic && self.context_bytes + bytes > inforce_ledger::MAX_CONDITION_BYTES {
+        if self.context_bytes + bytes > MAX_CONDITION_BYTES {
             self.flush().await?;
         }
         self.context_bytes += bytes;
