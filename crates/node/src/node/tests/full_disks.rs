@@ -18,7 +18,8 @@ async fn the_last_of_the_disks_is_rationed_and_root_is_not() {
             .unwrap();
         actor
     };
-    let (mallory, ana) = (appoint("mallory").await, appoint("ana").await);
+    let mallory = appoint("mallory").await;
+    let ana = appoint("ana").await;
     let changes = |op: &str, count: usize| -> Value {
         let change = |n: usize| json!({"op": op, "subject": "bo", "action": "read", "resource": n.to_string()});
         (0..count).map(change).collect()
