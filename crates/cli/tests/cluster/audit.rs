@@ -39,18 +39,20 @@ impl Cluster {
     }
 
     /// Writes enough to seal a segment, and then for the log to be compacted past it.
-    async fn seal_a_segment(&self) {
-        self.write((0..9_000).map(|subject| reader(format!("{subject:01000}")).revoke())).await;
+    async fn seal_a_segment(&self) -> u64 {
+        let sealing =
+            self.write((0..9_000).map(|subject| reader(format!("{subject:01000}")).revoke())).await;
         for subject in 0..60 {
             self.write([reader(subject).revoke()]).await;
         }
+        sealing.position.0
     }
 
     /// Another node can then get the first segment neither from those two, nor from the log.
-    async fn hang_the_segments_of_two_nodes(&self) {
+    async fn hang_the_segments_of_two_nodes(&self, sealed: u64) {
         for (index, node) in self.nodes()[..2].iter().enumerate() {
             eventually("a segment is sealed", async || !files(node, "volume").is_empty()).await;
-            let start = "/v1/log?after=1&unix_ms=0&after_gap=false";
+            let start = &format!("/v1/log?after={sealed}&unix_ms=0&after_gap=false");
             eventually("the new node cannot make it from the log", async || {
                 self.http(index, Method::GET, start).send().await.unwrap().status() == 410
             })
@@ -241,9 +243,9 @@ async fn a_node_is_not_replaced_by_one_that_still_lacks_a_segment() {
         config.node_args = vec!["--snapshot-every=10".into()];
     })
     .await;
-    cluster.seal_a_segment().await;
+    let sealed = cluster.seal_a_segment().await;
     let [old, _, new] = cluster.nodes() else { unreachable!() };
-    cluster.hang_the_segments_of_two_nodes().await;
+    cluster.hang_the_segments_of_two_nodes(sealed).await;
 
     new.start().unwrap();
     let replace = format!("roster replace {} {} --wait-up-to 1s", old.name, new.address);
@@ -263,8 +265,8 @@ async fn verify_says_to_try_again_while_a_node_that_was_away_fetches_its_segment
     let cluster = Cluster::compacting().await;
     let away = &cluster.nodes()[2];
     away.kill();
-    cluster.seal_a_segment().await;
-    cluster.hang_the_segments_of_two_nodes().await;
+    let sealed = cluster.seal_a_segment().await;
+    cluster.hang_the_segments_of_two_nodes(sealed).await;
     away.start().unwrap();
     cluster.wait_for_node(2).await.unwrap();
     let verify = format!("audit verify --timeout 1s --url {}", away.url);
