@@ -141,6 +141,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The console](console.md) | The console shows a write's own stages, and says "done" only when the write is in force. | stands |
 | [One person, several spellings](people.md) | Whatever denies one spelling of a provider's user denies all. | stands |
 | [Starved requests](starved-requests.md) | A large request is one entry once 10 of its plans are spoilt. | stands |
+| [Undoing a mistake, with a provider](undoing.md) | The directory follows the lines that root repeats. | stands |
 | [One link to a node for every cache of a site](lifelines.md) | A cache asks that node once its site's next lease is overdue. | stands |
 
 ## Security
@@ -214,6 +215,9 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Runs of the fault tests](runs/fault-test-runs.md) | every recorded run of the fault tests and of the simulation, and why some failed |
 | [Checks of the promises](runs/promise-checks.md) | every check from outside, by somebody who wrote none of the code, and each promise that it found broken |
 | [Checks of the promises, towards 0.3](runs/promise-checks-0.3.md) | the same, since release 0.2 |
+| [A check of the promises at `1ba67a3f`](runs/promise-check-1ba67a3f.md) | 64 runs of an independent checker |
+| [Starved runs](runs/starved-runs.md) | fault tests on too few cores |
+| [Suspected losses](suspected-losses.md) | what became of each lead and limit |
 | [Runs of the benchmark](runs/benchmark-runs.md) | what each commit and each setup measured |
 | [Real machines](runs/real-machines.md) | what a real network showed that loopback hides |
 | [The lease tree on separate machines](runs/tree-on-machines.md) | 10,000 caches behind relays, in one site and in 8 |

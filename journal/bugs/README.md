@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 25 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 377 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 16 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 435 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
 
@@ -62,6 +62,18 @@ An acknowledged change, or its audit trail, was lost.
 | [After an undo, a provider's removal succeeded and left the member in](undo_loses_a_providers_removal.md) | mended |
 | [Undoing a mistake lifted the lock-outs that the held cluster had taken](undo_overrides_lockouts_of_the_hold.md) | mended |
 | [A node that woke from a freeze sent on an abandoned grant, which undid a later revocation](woken_node_resends_a_grant.md) | mended |
+| [One bad byte in the archive cost every later change](damage_costs_the_rest_of_the_archive.md) | mended |
+| [An excuse dropped the leaving node that had the only copy of the audit trail](excuse_drops_the_trails_last_holder.md) | mended |
+| [An export of the trail that a trim overtook lacked its middle, and exited with 0](export_races_a_trim.md) | mended |
+| [A minority's fast clocks made a restore's gap start too late](gap_line_is_late.md) | mended |
+| [A node that restarted said that it had the whole audit trail](restart_passes_for_a_whole_trail.md) | mended |
+| [A release passed although a lock-out of the hold had been undone](second_undo_lifts_lockouts_of_the_hold.md) | mended |
+| [After a skip, a provider's staged rename lost the tuples that only an older model admits](skip_drops_an_older_models_tuple.md) | mended |
+| [After a skip, a later request brought grants into force that nobody had made](skip_loses_its_own_sweeps.md) | mended |
+| [After a skip, a request applied at an attempt that had decided nothing, or was lost with one](skip_misreads_whole_entries.md) | mended |
+| [After an excuse, one slow clock dated entries in the past](slow_clock_misdates_after_an_excuse.md) | mended |
+| [After a restore from a machine with a slow clock, a trim deleted entries within their retention](slow_restore_trims_young_trail.md) | mended |
+| [A backup that was stopped left the audit trail unsaved until the next one](stopped_backup_never_gets_its_segments.md) | mended |
 
 ## Stale answers
 
@@ -160,7 +172,9 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [A worker that ran as root answered from the region of whoever came first to `/dev/shm`](root-worker-believes-first-comer.md) | mended |
 | [A scoped administrator reached other stores through the right to break the glass](scope_spreads_the_glass.md) | mended |
 | [An administrator can stay locked out although her user is active](active_users_admin_stays_locked_out.md) | **open** |
-| [An enrolment token ends when its issuer's expired token is replaced](enrolment_token_ends_with_an_expired_credential.md) | **open** |
+| [An enrolment token ends when its issuer's expired token is replaced](enrolment_token_ends_with_an_expired_credential.md) | mended |
+| [An AuthZEN batch took 64 MB of an agent for a request of 80 KB](authzen_batch_multiplies_its_context.md) | mended |
+| [A logout token or a refresh token signed an administrator in](token_of_another_kind_signs_in.md) | mended |
 
 ## Wrong answers
 
@@ -252,17 +266,17 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [One working server hid those that knew of two histories](status_hides_two_histories.md) | mended |
 | [Suspending a firm spared a member's other spelling](suspended_firm_spares_other_case.md) | mended |
 | [Suspending a provider's user missed the lower case](suspension_misses_lower_case.md) | mended |
-| [The trail and a watch miss a lock-out's other spellings](trail_misses_other_spellings.md) | **open** |
+| [The trail and a watch miss a lock-out's other spellings](trail_misses_other_spellings.md) | mended |
 | [Undoing a mistake merged the later requests](undo_merges_requests.md) | mended |
 | [After the upgrade from 0.2, the retry of a binding got a 409](upgrade_refuses_a_retried_binding.md) | mended |
 | [A copy of a store kept only the weaker of a person's two blocks](copy_weakens_a_persons_block.md) | mended |
-| [Deleting a permission that the model only subtracts is verified](deleted_permission_is_verified.md) | **open** |
+| [Deleting a permission that the model only subtracts is verified](deleted_permission_is_verified.md) | mended |
 | [After the upgrade, `audit explain` allowed a spelling that servers denied](explain_allows_after_upgrade.md) | mended |
 | [A removal or a block of a name that was nobody's was verified](name_of_nobody_is_verified.md) | mended |
 | [A block was verified while a pinned model still allowed](pinned_model_keeps_verified_access.md) | mended |
-| [A filter can select a row whose block names another spelling](plan_misses_a_spelling.md) | **open** |
+| [A filter can select a row whose block names another spelling](plan_misses_a_spelling.md) | mended |
 | [Plans, lists and copies missed the provider's own spelling of a blocked user](providers_spelling_is_unknown.md) | mended |
-| [A block on a group can deny somebody whom the provider took out of it earlier](removal_leaves_needless_tombstone.md) | **open** |
+| [A block on a group can deny somebody whom the provider took out of it earlier](removal_leaves_needless_tombstone.md) | mended |
 | [A provider's rename lifted blocks that an application's rows supply](rename_lifts_block_on_rows.md) | mended |
 | [A rename lifts a block that had followed `user:ana` out of a group](rename_sheds_typed_tombstone.md) | mended |
 | [A removal was verified while an application's rows still gave the access](rows_keep_verified_access.md) | mended |
@@ -275,14 +289,14 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [Nothing looked for damage in the archive before a restore needed it](archive_damage_goes_unseen.md) | mended |
 | [After `amend`, the console could not show the audit trail](console_fails_on_an_amendment.md) | mended |
 | [No backup bridged damage in the archive's file that was being written](damage_in_the_open_archive_file.md) | mended |
-| [A session that outlasts its grant's expiry is in no receipt](expired_hold_gets_a_clean_receipt.md) | **open** |
+| [A session that outlasts its grant's expiry is in no receipt](expired_hold_gets_a_clean_receipt.md) | mended |
 | [A node's key could retire the cluster after its certificate had expired](expired_key_retires_the_cluster.md) | mended |
 | [A silent cache could delay a write by a little more than its fixed lease](held_request_lengthens_a_fixed_lease.md) | mended |
 | [Late grants sent a cache to a node that it knew to be slow](late_grant_sends_cache_to_slow_node.md) | mended |
 | [A migration left out a block that OpenFGA obeys](migration_leaves_out_a_block.md) | mended |
 | [A change of the roster went ahead although a server could not reach the new node](moving_cache_is_not_counted.md) | mended |
 | [Node's SDK dropped options that a call does not have](node_drops_unknown_options.md) | mended |
-| [Rows that have a renamed group's old name may not block its new members](old_group_name_spares_newcomers.md) | **open** |
+| [Rows that have a renamed group's old name may not block its new members](old_group_name_spares_newcomers.md) | mended |
 | [One overdue grant held up every check of a handle with no agent](overdue_expiry_holds_up_other_checks.md) | mended |
 | [A large request that was overtaken 10 times holds up other writes](overtaken_request_holds_the_log.md) | **open** |
 | [Two receipts took longer than their budget](receipts_outrun_their_budget.md) | mended |
@@ -294,16 +308,39 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A revoked certificate works at a member that has not heard of the revocation](revocation_is_unheard.md) | **open** |
 | [A model's rollback waited for large requests of plain grants](rollback_waits_for_unrelated_stages.md) | **open** |
 | [After a skip, a renamed user was no person](skip_forgets_a_person.md) | mended |
-| [A skip moved a request to its retry](skip_moves_a_request_to_its_retry.md) | **open** |
-| [A stale fact makes a renamed user's old name somebody's again](stale_fact_revives_an_old_name.md) | **open** |
+| [A skip moved a request to its retry](skip_moves_a_request_to_its_retry.md) | mended |
+| [A stale fact makes a renamed user's old name somebody's again](stale_fact_revives_an_old_name.md) | mended |
 | [After an undo, the provider could not lock out a user whom it had renamed and renamed back](undo_forgets_a_user_renamed_back.md) | mended |
-| [After an undo, the provider cannot read a new user whom no fact mentions](undo_hides_an_unmentioned_user.md) | **open** |
-| [After an undo, a change of title locks a user out, and adding a member does nothing](undo_leaves_the_directory_behind.md) | **open** |
+| [After an undo, the provider cannot read a new user whom no fact mentions](undo_hides_an_unmentioned_user.md) | mended |
+| [After an undo, a change of title locks a user out, and adding a member does nothing](undo_leaves_the_directory_behind.md) | mended |
 | [An undo could not be released until those who had been let back in were locked out again](undo_offboards_again.md) | mended |
 | [`apply` refused a left-out file in which the provider took somebody out of a blocked group](undo_refuses_a_providers_removal.md) | mended |
 | [An undo put the provider's newer users out of its reach, and let a renamed leaver in](undo_renames_a_leaver_back_in.md) | mended |
-| [The release carries a lock-out across a rename only from the name in the restored state](undo_renames_past_a_suspension.md) | **open** |
-| [Any writer can fill the nodes' disks](writer_fills_the_disks.md) | **open** |
+| [The release carries a lock-out across a rename only from the name in the restored state](undo_renames_past_a_suspension.md) | mended |
+| [Any writer can fill the nodes' disks](writer_fills_the_disks.md) | mended |
+| [Cerbos's form lost a block on an integer if its table gave no type](cerbos_table_without_type_loses_block.md) | mended |
+| [A clean stop of an agent that lately had holds makes removals unverified for 2 s](clean_stop_spoils_verdicts.md) | **open** |
+| [Go altered a context, Node dropped an option, and the console hid a character](clients_alter_or_drop_input.md) | mended |
+| [The console's CSV named no store for an effect, and hid that some were left out](console_csv_drops_the_store.md) | mended |
+| [The console found nobody to suspend among a provider's users](console_finds_nobody_to_suspend.md) | mended |
+| [A stuck session on a server that stays cut off is in no receipt](cut_off_session_gets_a_clean_receipt.md) | **open** |
+| [Django listed a blocked row if a field with several values was not declared `many`](django_join_lists_blocked_row.md) | mended |
+| [After a minority's clocks were fast, `audit explain` denied access that somebody had](explanation_goes_by_a_fast_clock.md) | **open** |
+| [`audit verify` failed at a node that had been away](fetching_passes_for_tampering.md) | mended |
+| [An import took actions from a role](import_drops_a_roles_actions.md) | mended |
+| [A `join` that locks somebody out, or lifts her block, can be `verified` wrongly](join_is_not_judged_as_a_lock_out.md) | **open** |
+| [A block on a new spelling of a deactivated user was refused](leavers_tuple_is_refused.md) | mended |
+| [A token under a new signing key got a 401 for up to 5 s](new_signing_key_is_called_false.md) | mended |
+| [One seed of the oracle fails a search of the trail after a skip](oracle_fails_a_search_after_a_skip.md) | **open** |
+| [ReadChanges went on past an unbinding without listing what the store had lost](read_changes_misses_an_unbinding.md) | mended |
+| [A receipt missed what a block did to a person's other spellings](receipt_misses_a_spelling_that_gets_in.md) | mended |
+| [The archiver went on from a newest backup that no restore could use](scrubber_trusts_the_newest_backup.md) | mended |
+| [`status` and `doctor` showed neither a seal nor an abandoned change of the roster](status_hides_a_seal.md) | mended |
+| [Importing one store's export gave people unrelated grants](store_import_gives_plain_grants.md) | mended |
+| [After an undo, the directory had a user under another name than her access](undo_gives_a_name_that_was_not_repeated.md) | mended |
+| [Behind the example for nginx, an unknown relation got a 503](unknown_relation_looks_like_a_refusal.md) | mended |
+| [A write miscounts the caches while a relay fails](write_miscounts_caches.md) | **open** |
+| [Writes that lifted a block, or failed to make one, were verified](written_tuple_lifts_a_block.md) | mended |
 
 ## Crashes and hangs
 
@@ -339,7 +376,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [Whoever had an expired token could use up its holder's rate](dead_token_starves_provider.md) | mended |
 | [A server that was far behind ran up a debt that it could never repay](catching_up_never_ends.md) | mended |
 | [A range that took over 30 s to send was never delivered](long_range_never_arrives.md) | mended |
-| [A slow server changed feeders in the middle of a range, for ever](slow_server_restarts_its_range.md) | **open** |
+| [A slow server changed feeders in the middle of a range, for ever](slow_server_restarts_its_range.md) | mended |
 | [A distant server never left a feeder that had frozen](distant_server_keeps_frozen_feeder.md) | mended |
 | [A hung disk under the checkpoint made an agent refuse](hung_disk_stops_agent.md) | mended |
 | [An agent that started on a hung disk never answered](hung_disk_stops_a_start.md) | mended |
@@ -373,6 +410,8 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [A stream of removals starved a large request, and every grant waited with it](removals_starve_an_offboarding.md) | mended |
 | [A change that was noted twice at one position could stop every node](repeats_table_panics.md) | mended |
 | [A grant of a huge length made a cache panic](huge_lease_panics_a_cache.md) | mended |
+| [A node that was cut off from the leader left its writes waiting](cut_off_node_leaves_writes_waiting.md) | mended |
+| [A leader whose long packets were lost kept its term, and no write succeeded](leader_that_loses_long_packets_stays.md) | mended |
 
 ## Time and recovery
 
@@ -448,7 +487,7 @@ A promise about time or recovery was broken.
 | [`status` and `doctor` call a healthy relay lagging](busy_relay_is_called_lagging.md) | mended |
 | [A distant site refuses checks when all its relays fall silent](distant_site_refuses_without_relays.md) | **open** |
 | [A held script's job was killed without SIGTERM](held_job_gets_no_sigterm.md) | mended |
-| [One application's holds can cost the others on its server](holds_crowd_a_server.md) | **open** |
+| [One application's holds can cost the others on its server](holds_crowd_a_server.md) | mended |
 | [A command said that no node had answered, although one had refused it](last-attempt-hides-the-refusal.md) | mended |
 | [A muted server answered for longer than its adaptive lease](muted_server_outlasts_an_adaptive_lease.md) | mended |
 | [A page of 450 checks with links failed, and then plain checks did](page-of-links-shuns-neighbours.md) | mended |
@@ -461,11 +500,21 @@ A promise about time or recovery was broken.
 | [Behind the example for nginx, a large upload got a 503 for ever](upload_looks_like_a_refusal.md) | mended |
 | [What a stolen relay had forged outlasted its revocation](forgery_outlasts_a_relays_revocation.md) | mended |
 | [A large site refused while its relays were cut off from the nodes](large_site_refuses_in_shifts.md) | mended |
-| [A server can refuse if its one node fails together with its relays](lifeline_fails_with_the_relays.md) | **open** |
+| [A server can refuse if its one node fails together with its relays](lifeline_fails_with_the_relays.md) | mended |
 | [Revoking a site's last relay blocked its checks for about 3 s](load_waits_for_revoked_relays.md) | mended |
 | [While a revoked relay ran, each restart of an agent discarded its checkpoint](revoked_relay_taints_every_restart.md) | mended |
 | [Behind a distant relay without a clock, a slow cache delayed every write](slow_cache_behind_a_clockless_relay.md) | mended |
 | [`status` and `doctor` called a relay current although it had no state](stateless_relay_is_called_current.md) | mended |
+| [The archiver archived nothing once its first nodes had been replaced](archiver_outlives_its_nodes.md) | mended |
+| [A step of one node's hardware clock passes for a revert](clock_step_passes_for_a_revert.md) | **open** |
+| [A healthy server 280 ms from its relay could keep no hold](distant_server_keeps_no_hold.md) | mended |
+| [A minority's fast clocks made a valid token a 401, and could end it for good](fast_minority_ends_a_token.md) | mended |
+| [`store migrate` failed on many large models, and on many modest contexts](migration_fails_on_sizes.md) | mended |
+| [`roster remove` counted on a node that had been drained](roster_change_counts_on_a_drained_node.md) | mended |
+| [A server kept loading an outdated snapshot from its cut-off relays](server_reloads_for_ever_from_cut_off_relays.md) | mended |
+| [A node whose clock was behind issued enrolment tokens that had expired](slow_node_mints_expired_tokens.md) | mended |
+| [A migration that had caught up exited with 1 when it was stopped](stopped_migration_always_fails.md) | mended |
+| [One disk from a trial made every server refuse until root amended](trial_disk_stops_the_servers.md) | mended |
 
 ## Changed tests
 
@@ -478,6 +527,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [The fixes to floods of costly requests and of handshakes](changed-tests/floods.md)
 - [The tree, stages and reads: a second reading](changed-tests/second-reading-of-the-tree.md)
 - [Holds, scopes and the fixes of 0.3: a second reading](changed-tests/second-reading-of-0.3.md)
+- [The later fixes of 0.3: a second reading](changed-tests/third-reading-of-0.3.md)
 - [The fixes to very large requests](changed-tests/large.md)
 - [The allowance for skew between hosts](changed-tests/skew.md)
 - [The fixes to the feed, the caches and logging](changed-tests/leases.md)

@@ -205,3 +205,12 @@ That data has no provider's users, so a check of somebody with several spellings
 | The retry of a write that had applied takes a second entry, and waits for it. | [skips](skip_moves_a_request_to_its_retry.md) |
 | A copy is unavailable until its import ends. The export of a store that can have blocks names all the provider's users. | [imports](half-an-import-lifts-a-block-on-rows.md) |
 | For a provider's user, a filter calls `lower` on a column of blocked users. Audit volumes have a new format. | [filters](plan_misses_a_spelling.md), [the trail](trail_misses_other_spellings.md) |
+| Removals are `unverified` while a server with holds is unheard, and those of a group while any session is stuck. | [stuck sessions](expired_hold_gets_a_clean_receipt.md) |
+| A site's cache keeps idle links to 2 nodes of 3, or 3 of 5, and not to one. | [lifelines](lifeline_fails_with_the_relays.md) |
+| A cut of 1.4 to 5 s gives a node's requests a 503, where they waited it out. | [cut-off nodes](cut_off_node_leaves_writes_waiting.md) |
+| A count among 400,000 rows in PostgreSQL took 174 to 253 ms, against 27 before, and 55 with `jit` off. | [filters](plan_misses_a_spelling.md) |
+| The trail's records have a new kind of fact, and may say how far the clocks disagreed. | [watches](trail_misses_other_spellings.md), [clocks](explanation_goes_by_a_fast_clock.md) |
+| A restore that meets damage holds two states in memory, unless `--left-out` is given. | [damage](damage_costs_the_rest_of_the_archive.md) |
+| A snapshot keeps the last 4,096 to 8,192 writes that ran out of fuel. | [skips](skip_moves_a_request_to_its_retry.md) |
+| Each allocation adds to a counter of its thread. | [questions](model_diff_never_ends.md) |
+| A removal from the roster can wait 2 s longer for a node that has just started, and 5 minutes for a drained one. | [restarts](restart_passes_for_a_whole_trail.md), [drains](roster_change_counts_on_a_drained_node.md) |

@@ -1,6 +1,6 @@
 # After a minority's clocks were fast, `audit explain` denied access that somebody had
 
-State: mended.
+State: open, in part.
 
 **How it showed.** An independent tester of the operator's tools found it at `1ba67a3f`. With the leader 4 s ahead, a grant was in force 2 s after its acknowledgement, and the explanation for that moment denied it.
 

@@ -167,7 +167,7 @@ A second reader, a model that wrote none of these changes, compared the existing
 
 ## After that reading
 
-No second reader has seen these.
+[A later reader](third-reading-of-0.3.md) found both sound.
 
 - The test of 150 rounds has its old count again, as the reader advised: at least 136 of its writes must be exact.
 - `an_operator_who_is_locked_out_cannot_enrol_a_server_with_a_token_from_before` demanded that a token work again once its issuer is resumed, which is [a mended bug](../ended_enrolment_token_returns.md). It now demands the refusal, and that her new tokens work until she is dismissed.
