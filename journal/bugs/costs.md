@@ -175,6 +175,16 @@ The commands were `inforce-lab bench models grants hospital --tuples 200000 --ro
 | a write's wait, p50 in ms | 3.75, 3.62, 3.79 | 3.37, 3.56, 3.54 |
 | the longest wait | 9.83, 9.41, 9.45 | 13.6, 10.1, 8.34 |
 
+`db0c5aac` ran against 0.2 likewise. A check of a grant took 5 to 7% longer at the median in each pair, and 16,000 deletions of tuples 7 to 19%. The host kept 0.2's first run waiting for cores.
+
+| each run | 0.2 | `db0c5aac` |
+| --- | --- | --- |
+| a check of a grant, p50 in ns | 420, 401, 401 | 441, 431, 431 |
+| a check under the hospital's model, p50 in µs | 3.97, 2.13, 2.13 | 2.40, 2.84, 2.31 |
+| 16,000 deletions of tuples in force, p50 in ms | 110, 111, 97 | 129, 118, 116 |
+| a write's wait, p50 in ms | 6.23, 4.70, 3.21 | 3.26, 3.96, 3.10 |
+| the longest wait | 17.9, 17.3, 7.10 | 9.22, 12.3, 8.67 |
+
 That data has no provider's users, so a check of somebody with several spellings was not timed. Nor were these:
 
 | cost | fix |
