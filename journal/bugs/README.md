@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 16 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 17 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 435 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 2 | The behaviour is right, for the reason given. |
@@ -515,6 +515,7 @@ A promise about time or recovery was broken.
 | [A node whose clock was behind issued enrolment tokens that had expired](slow_node_mints_expired_tokens.md) | mended |
 | [A migration that had caught up exited with 1 when it was stopped](stopped_migration_always_fails.md) | mended |
 | [One disk from a trial made every server refuse until root amended](trial_disk_stops_the_servers.md) | mended |
+| [A spare node with a rehearsal's disk makes servers refuse](spare_with_a_rehearsal_stops_the_servers.md) | **open** |
 
 ## Changed tests
 
