@@ -73,7 +73,7 @@ impl Reader {
             let records = self.segment(meta)?.between(position, through);
             let Some(next) = records.iter().find(|it| tells_time(it)) else { continue };
             let latest_ms = next.link.unix_ms;
-            let earliest_ms = latest_ms.saturating_sub(next.trailer().doubt_ms.unwrap_or(0));
+            let earliest_ms = next.earliest_ms();
             if earliest_ms <= at_ms {
                 let [from, to] = [earliest_ms, latest_ms].map(inforce_api::time);
                 return Err(ReadError::Disputed(next.link.position, from, to));
@@ -198,6 +198,6 @@ fn apply(ledger: &mut Ledger, changes: Vec<Op<'_>>) -> Result<(), inforce_ledger
 }
 
 /// A restore changes no fact, and is dated by an operator's machine, whose clock no node checks.
-fn tells_time(linked: &ChainedRecord) -> bool {
+pub(crate) fn tells_time(linked: &ChainedRecord) -> bool {
     !matches!(linked.record().administration, Some(Administration::Restore {}))
 }

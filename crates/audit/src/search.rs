@@ -13,7 +13,8 @@ use memchr::memmem::Finder;
 
 use crate::bloom::Probe;
 use crate::entry::Filter;
-use crate::segment::{Segment, SegmentMeta};
+use crate::past::tells_time;
+use crate::segment::{ChainedRecord, Segment, SegmentMeta};
 use crate::{ReadError, Reader, SegmentStore, entry};
 
 /// A page ends, at the latest, with the entry that brings it to about this size: that of
@@ -55,13 +56,16 @@ impl Reader {
             Some(cursor) => (Position::ZERO, cursor.previous()),
             None => (Position::ZERO, self.position()),
         };
+        let disputed = self.disputed(query)?;
         let started = Instant::now();
         let mut filter = Filter::new(query, groups);
         filter.subjects.extend_from_slice(spellings);
         filter.person = spellings.first().map(|it| fold_subject(it).into_owned());
         let mut page = Page { filter, entries: Vec::new(), bytes: 0, effects: 0 };
         for meta in in_order(self.metas(after, through), query) {
-            if !self.may_match(meta, &page.filter) {
+            let earliest_ms = if disputed.contains(&meta) { 0 } else { meta.earliest_ms };
+            if !overlaps(query, earliest_ms, meta.latest_ms) || !self.may_match(meta, &page.filter)
+            {
                 continue;
             }
             let segment = match query.only_tuples {
@@ -108,11 +112,24 @@ impl Reader {
         Ok((entries, next.unwrap_or(self.position()).max(after)))
     }
 
+    /// The segments that are dated after the query's end, up to the first that surely reaches past it.
+    fn disputed(&self, query: &AuditQuery) -> Result<Vec<&SegmentMeta>, ReadError> {
+        let mut disputed = Vec::new();
+        let Some(until_ms) = query.until.map(unix_ms) else { return Ok(disputed) };
+        let metas = self.metas(Position::ZERO, self.position());
+        for meta in metas.filter(|it| until_ms <= it.latest_ms) {
+            disputed.push(meta);
+            let segment = self.segment(meta)?;
+            let last = segment.records.iter().rev().find(|it| tells_time(it));
+            if last.is_some_and(|it| until_ms <= it.earliest_ms()) {
+                break;
+            }
+        }
+        Ok(disputed)
+    }
+
     fn may_match(&self, meta: &SegmentMeta, wanted: &Filter<'_>) -> bool {
         let Filter { query, subjects, resources, groups, .. } = wanted;
-        if !overlaps(query, meta.earliest_ms, meta.latest_ms) {
-            return false;
-        }
         let filter = LazyCell::new(|| self.filter(meta));
         let may_mention = |name: &str| filter(Probe::of(name));
         let may_have = |names: &[Name]| names.is_empty() || names.iter().any(|it| may_mention(it));
@@ -141,12 +158,11 @@ impl Reader {
         });
         for linked in in_order(records.iter(), query) {
             let position = linked.link.position;
-            let time = linked.link.unix_ms;
             // That takes far less time than decoding another store's record.
             let lacks_label = labels
                 .as_ref()
                 .is_some_and(|all| all.iter().all(|it| it.find(linked.stored.bytes()).is_none()));
-            if lacks_label || !overlaps(query, time, time) {
+            if lacks_label || !may_be_within(query, linked) {
                 continue;
             }
             let Some((mut entry, bytes)) = entry::matching(linked, &page.filter) else {
@@ -188,6 +204,13 @@ fn in_order<T>(
     std::iter::from_fn(
         move || if forwards { oldest_first.next() } else { oldest_first.next_back() },
     )
+}
+
+/// Only a record that is dated too late needs decoding.
+fn may_be_within(query: &AuditQuery, linked: &ChainedRecord) -> bool {
+    let time = linked.link.unix_ms;
+    overlaps(query, time, time)
+        || (overlaps(query, 0, time) && overlaps(query, linked.earliest_ms(), time))
 }
 
 fn overlaps(query: &AuditQuery, earliest_ms: u64, latest_ms: u64) -> bool {

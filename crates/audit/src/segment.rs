@@ -86,6 +86,11 @@ impl ChainedRecord {
         Trailer::decode(self.decode().1)
     }
 
+    /// The earliest time at which it may have been made. The leader's clock may have been fast.
+    pub(crate) fn earliest_ms(&self) -> u64 {
+        self.link.unix_ms.saturating_sub(self.trailer().doubt_ms.unwrap_or(0))
+    }
+
     fn decode(&self) -> (Record<'_>, &[u8]) {
         self.stored.parts().expect("its hash shows that it is as it was encoded")
     }

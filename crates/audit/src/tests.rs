@@ -27,11 +27,15 @@ impl Days {
     }
 
     fn record(&mut self, action: Administration) {
+        self.record_in_doubt(action, None);
+    }
+
+    fn record_in_doubt(&mut self, action: Administration, doubt_ms: Option<u64>) {
         let position = self.trail.position.next();
         let event = Event {
             position,
             unix_ms: position.0 * DAY_MS,
-            doubt_ms: None,
+            doubt_ms,
             in_force: InForceStamp::default(),
             outcome: AuditOutcome::Applied,
             kind: EventKind::Act(Box::new(Act::new(Actor::root(), action, None))),
@@ -52,6 +56,23 @@ impl Days {
     fn first_file(&self) -> PathBuf {
         self.dir.path().join(self.trail.sealed[0].file_name())
     }
+}
+
+#[test]
+fn a_search_until_a_time_finds_the_entries_that_a_fast_clock_may_have_dated_after_it() {
+    let mut days = Days::new(2);
+    // Both may be of the second day's noon.
+    for doubt_ms in [DAY_MS / 2, DAY_MS * 3 / 2] {
+        days.record_in_doubt(Administration::Backup {}, Some(doubt_ms));
+    }
+    days.record(Administration::Backup {});
+    let found = |until_ms: u64| {
+        let query = AuditQuery { until: Some(time(until_ms)), ..AuditQuery::default() };
+        Vec::from_iter(days.reader().search(&query).unwrap().entries.iter().map(|it| it.position.0))
+    };
+    assert_eq!(found(DAY_MS * 5 / 2), [2, 1]);
+    assert_eq!(found(DAY_MS * 5 / 2 + 1), [4, 3, 2, 1]);
+    assert_eq!(found(DAY_MS * 5), [4, 3, 2, 1]);
 }
 
 #[test]
