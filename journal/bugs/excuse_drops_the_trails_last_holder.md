@@ -6,8 +6,8 @@ State: mended.
 
 **Cause.** A new history has only the voters, and segments were fetched only from members.
 
-**Fix.** The state remembers the learners that an excuse or a skip has dropped, until a later removal shows that a majority has the trail. Nodes fetch from those too, and a repeated `roster replace` waits for that. Keeping them as members would have had every cache dial a node of the old history.
+**Fix.** The state remembers the learners that an excuse or a skip has dropped, until a later removal shows that a majority has the trail. Nodes fetch from those too, and a repeated `roster replace` or `roster remove` waits for that. The latter used to call the node no member without asking. Keeping them as members would have had every cache dial a node of the old history.
 
-**Test.** The state's `a_learner_is_remembered_if_the_same_voters_go_on_without_it`, and the node's `the_removal_of_a_node_that_an_excuse_has_dropped_still_waits_for_the_trail`.
+**Test.** The state's `a_learner_is_remembered_if_the_same_voters_go_on_without_it`, and the node's `the_removal_of_a_node_that_an_excuse_has_dropped_still_waits_for_the_trail`. The cluster's `the_nodes_judge_a_removal_that_is_run_again` shows that the command asks them.
 
-**Cost.** A snapshot has one more field. If segments are missing and such a node is gone, the next removal needs `--force`. A repeated `roster remove` still says that the node is no member.
+**Cost.** A snapshot has one more field. If segments are missing and such a node is gone, the next removal needs `--force`. `roster remove` of a former member succeeds, where it used to exit with 1.

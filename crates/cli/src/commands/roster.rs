@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use inforce_api::client;
-use inforce_api::{Drain, Progress, RosterChange};
+use inforce_api::client::{self, Client};
+use inforce_api::{Drain, ProblemKind, Progress, RosterChange};
 use inforce_protocol::{NodeAddress, NodeName};
 
 use crate::connection::Connection;
@@ -94,14 +94,12 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
         Command::Replace { old, new, options } => (Some(new), Some(old), options),
     };
     let client = options.connection.client()?;
-    if let Some(name) = remove {
-        // Nodes take the removal of a former member as a success. That is meant only if the
-        // newcomer is a member, and so this is a replacement that is being run again.
-        let members = client.members().await?;
-        let is_rerun = add.as_ref().is_some_and(|node| members.contains(&node.name));
-        ensure!(is_rerun || members.contains(&name), "{name} is not a member");
-    }
     let change = RosterChange { add, remove, force: options.force };
+    if let Some(name) = remove {
+        let members = client.members().await?;
+        let is_meant = members.contains(&name) || is_rerun(&client, &change, &members).await?;
+        ensure!(is_meant, "{name} is not a member");
+    }
     let done = pursue(&options, output, async || client.change_roster(&change).await).await?;
     let names: Vec<&str> = done.roster.iter().map(NodeName::as_str).collect();
     let mut text = format!("The roster is {}.", names.join(", "));
@@ -113,6 +111,18 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<()> {
     }
     output.confirm(&done, text);
     Ok(())
+}
+
+/// Whether a `change` that removes no member has been run before. It may still have to wait for the
+/// audit trail. Nodes take the removal of any former member, so a newcomer must be a member already.
+async fn is_rerun(client: &Client, change: &RosterChange, members: &[NodeName]) -> Result<bool> {
+    if let Some(newcomer) = &change.add {
+        return Ok(members.contains(&newcomer.name));
+    }
+    match client.change_roster(change).await {
+        Err(error) if error.kind() == Some(ProblemKind::BadRequest) => Ok(false),
+        other => Ok(other.map(|_| true)?),
+    }
 }
 
 pub(crate) async fn drain(DrainArgs { node, options }: DrainArgs, output: Output) -> Result<()> {

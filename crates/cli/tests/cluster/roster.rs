@@ -77,6 +77,17 @@ async fn every_node_is_replaced_whether_it_leads_or_is_dead() {
     cluster.wait_for_node(3).await.unwrap();
 }
 
+/// Only the nodes know whether a former member may still have the only copy of the audit trail.
+#[tokio::test]
+async fn the_nodes_judge_a_removal_that_is_run_again() {
+    let cluster = start(3, 1).await;
+    for _ in 0..2 {
+        assert_eq!(roster(&cluster, "remove node-3").await, json!(["node-1", "node-2"]));
+    }
+    let replace = format!("roster replace node-3 {}", cluster.nodes()[3].address);
+    cluster.inforce(&replace).run().await.ended(1, "node-3 is not a member");
+}
+
 #[tokio::test]
 async fn replacing_the_only_node_is_refused_at_once_with_a_way_that_works() {
     let cluster = start(1, 2).await;

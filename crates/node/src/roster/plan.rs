@@ -269,6 +269,8 @@ mod tests {
         assert_eq!(view.step_towards(&change), Ok(Step::Done));
         view.services.insert(2.into(), Service { trail: TrailCopy::Fetching, ..FIT });
         waits_for(view.step_towards(&change), "node-2 to fetch the audit trail");
+        let removal = RosterChange { add: None, ..change };
+        waits_for(view.step_towards(&removal), "node-2 to fetch the audit trail");
     }
 
     #[test]
