@@ -12,6 +12,6 @@ State: mended. No release had it.
 
 **Fix.** It does all three. It also follows the attempts of an act, such as an appointment.
 
-**Test.** `a_model_whose_first_attempt_ran_out_of_fuel_keeps_its_id`, `a_providers_staged_rename_does_not_move_ahead_of_a_revocation` and `a_request_outlives_the_skip_of_a_commit_that_was_overtaken`, in the crate `state`.
+**Test.** `a_model_whose_first_attempt_ran_out_of_fuel_keeps_its_id`, `a_providers_staged_rename_does_not_move_ahead_of_a_revocation`, `a_providers_rename_that_its_stage_refused_does_not_apply_where_it_ran_out_of_fuel` and `a_request_outlives_the_skip_of_a_commit_that_was_overtaken`, in the crate `state`.
 
 **Cost.** None.

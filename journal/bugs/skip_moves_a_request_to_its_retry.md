@@ -1,6 +1,6 @@
 # A skip moved a request to its retry
 
-State: mended, for entries from 0.3 on.
+State: open, in part.
 
 **How it showed.** The developer of [the rule for attempts](skip_moves_an_offboarding.md) found it by reading. A request grants, a later one revokes, and the first is sent again. If a skip made the first need more fuel, the grant was back.
 
@@ -14,6 +14,10 @@ State: mended, for entries from 0.3 on.
 | Lift the fuel of every attempt that an identical one follows, with no other rule. | It would move an offboarding ahead again. |
 | Have the leader note each attempt that runs out. | It takes an entry each time, and the leader can die first. |
 
-**Test.** The state's `a_request_does_not_move_to_a_retry_that_was_never_answered`, which also skips the request and its retry, and `a_request_that_has_run_out_applies_only_with_more_fuel`.
+**Test.** The state's `a_request_does_not_move_to_a_retry_that_was_never_answered`, which also skips the request and its retry, `a_request_that_has_run_out_applies_only_with_more_fuel`, and `a_request_stays_at_its_retry_however_many_others_run_out_and_then_apply`.
 
-**Cost.** The state remembers the last 4,096 to 8,192 writes that ran out. If more than that run out between an attempt and its retry, and the retry needs less, a skip can still move it to the attempt. The retry of a write that had applied takes a second entry, and its reply waits for that commit.
+**Cost.** The state remembers a write that has run out until it applies, and at most 65,536 of them. The retry of a write that had applied takes a second entry, and its reply waits for that commit.
+
+**What remains.** The rule holds for entries from 0.3 on. A write is forgotten if, between an attempt and its retry, over 32,768 others run out and never apply, because their senders leave or they are refused. If the retry then needs less fuel, a skip can still move it to the attempt. The test is `known_issue_a_request_moves_if_very_many_others_run_out_and_never_apply`.
+
+To refuse such a skip would take knowing how many writes had run out, and in the log one whose sender left looks like one that applied. So any retry that came 32,768 writes late and was never answered would forbid the skip, while the cluster is down.

@@ -50,6 +50,7 @@ impl State {
         let rest = command.slice_ref(rest);
         let spoils_plans = spoils_plans(&decoded);
         let reply = self.carry_out(at, decoded, rest, search, consequences)?;
+        self.shortfalls.forget_applied(&consequences.news[news_before..]);
         if at.edition < Edition::Third && spoils_plans(&reply) {
             self.last_change = at.position;
         }

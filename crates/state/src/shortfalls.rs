@@ -8,6 +8,8 @@ use std::io;
 
 use bytes::Bytes;
 use imbl::OrdMap;
+use inforce_api::AuditOutcome;
+use inforce_audit::{EventKind, TrailInput};
 use inforce_ledger::Outcome;
 use inforce_rights::Refusal;
 use serde::{Deserialize, Serialize};
@@ -16,8 +18,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::State;
 use crate::command::{Command, Edition, Write};
 
-/// At least this many of the last writes that ran out are remembered.
-const KEPT: usize = 4_096;
+/// At least this many of the last writes that ran out, and have not applied since, are remembered.
+pub(crate) const KEPT: usize = 32_768;
 
 /// The most fuel that has been too little for each write, the newer ones first.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -36,10 +38,15 @@ impl<'a> Attempt<'a> {
     /// There is none unless `command` is a write to which these rules apply.
     pub(crate) fn of(fuel: u32, command: &'a [u8]) -> Option<Self> {
         let (Command::Write { .. }, write) = Command::decode(command).ok()? else { return None };
-        let (_, rest) = postcard::take_from_bytes::<(&str, &str)>(write).ok()?;
-        let key = &write[..write.len() - rest.len()];
+        let key = key_of(write)?;
         (Edition::of(command).ok()? >= Edition::Third).then_some(Self { fuel, write, key })
     }
+}
+
+/// The start of an encoded request, which has its key and its sender.
+fn key_of(request: &[u8]) -> Option<&[u8]> {
+    let (_, rest) = postcard::take_from_bytes::<(&str, &str)>(request).ok()?;
+    Some(&request[..request.len() - rest.len()])
 }
 
 impl Shortfalls {
@@ -57,6 +64,19 @@ impl Shortfalls {
             self.0[1] = std::mem::take(&mut self.0[0]);
         }
         self.0[0].insert(xxh3_64(attempt.key), attempt.fuel);
+    }
+
+    /// Forgets the writes that have applied by this `news`. The ledger has their keys from now on.
+    pub(crate) fn forget_applied(&mut self, news: &[TrailInput]) {
+        for input in news {
+            if let TrailInput::Event(event) = input
+                && let (EventKind::Write(request, _), AuditOutcome::Applied) =
+                    (&event.kind, event.outcome)
+                && let Some(key) = key_of(request).map(xxh3_64)
+            {
+                self.0.iter_mut().for_each(|half| _ = half.remove(&key));
+            }
+        }
     }
 }
 

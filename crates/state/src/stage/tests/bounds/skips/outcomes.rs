@@ -236,6 +236,50 @@ fn a_request_that_has_run_out_applies_only_with_more_fuel() {
     assert!(!logger.without(0).allows("ana"));
 }
 
+/// Ana's revocation runs out, and applies only at its retry, after a grant. In between, enough `others`
+/// run out to fill the state's memory of such writes twice over.
+fn stays_at_its_retry_amid(others: impl Fn(&mut Logger, &Bytes)) {
+    let mut leader = Leader::new();
+    leader.given([nurses_may(500)]);
+    let mut logger = Logger::after(leader);
+    logger.log(write([on_ward("grant", "a-new-name")]));
+    let request = command::fueled(600, &write([nurses_may(2), on_ward("revoke", "ana")]));
+    assert!(logger.log(request.clone()).is_empty());
+    for _ in 0..2 * crate::shortfalls::KEPT {
+        let other = write([on_ward("grant", "locum")]);
+        assert!(logger.log(command::fueled(0, &other)).is_empty());
+        others(&mut logger, &other);
+    }
+    logger.log(write([nurses_may(1), on_ward("grant", "ana")]));
+    if logger.log(request.clone()).is_empty() {
+        logger.log(command::fueled(601, Command::decode(&request).unwrap().1));
+    }
+    assert!(!logger.leader.allows("ana"));
+    assert!(!logger.without(0).allows("ana"), "the revocation has moved");
+}
+
+#[test]
+fn a_request_stays_at_its_retry_however_many_others_run_out_and_then_apply() {
+    stays_at_its_retry_amid(|logger, other| _ = logger.log(command::fueled(1_000, other)));
+}
+
+#[test]
+#[should_panic(expected = "the revocation has moved")]
+fn known_issue_a_request_moves_if_very_many_others_run_out_and_never_apply() {
+    stays_at_its_retry_amid(|_, _| {});
+}
+
+#[test]
+fn a_write_that_its_stage_has_applied_no_longer_counts_as_having_run_out() {
+    let mut logger = Logger::after(Leader::new());
+    let request = write(grants(0..COUNT));
+    let attempt = crate::shortfalls::Attempt::of(1, &request).unwrap();
+    logger.log(command::fueled(1, &request));
+    assert!(logger.leader.state.shortfalls.rule_out(attempt));
+    logger.stage(request.clone());
+    assert!(!logger.leader.state.shortfalls.rule_out(attempt));
+}
+
 #[test]
 fn the_record_of_a_skip_says_when_earlier_entries_were_in_force() {
     let in_force = InForceStamp { position: Position(1), unix_ms: 7 };
@@ -317,6 +361,31 @@ fn a_providers_staged_rename_does_not_move_ahead_of_a_revocation() {
     logger.stage(rename);
     let node = logger.without(0);
     assert!(node.state.directory.has_user("anna") && !node.allows("anna"));
+}
+
+#[test]
+fn a_providers_rename_that_its_stage_refused_does_not_apply_where_it_ran_out_of_fuel() {
+    let mut leader = Leader::new();
+    let (id, hiring) = hire("ana");
+    assert!(is_done(&leader.log(&leader.provision(&hiring))));
+    leader.given([on_ward("grant", "ana")]);
+    let mut logger = Logger::after(leader);
+    logger.log(write([on_ward("grant", "a-new-name")]));
+    let user = json!({"userName": "anna", "active": true});
+    let revision = Revision::of_document(Kind::User, user.as_object().unwrap()).unwrap();
+    let rename = logger.leader.provision(&Operation::Revise(id, revision));
+    assert!(logger.answer(&command::fueled(0, &rename)).is_empty());
+    let namesake = logger.log.len();
+    assert!(is_done(&logger.log(logger.leader.provision(&hire("anna").1))));
+    let last = logger.prepare(&mut logger.job(rename.clone()));
+    let answer = logger.log(last);
+    let refusal = command::declined(&rename, logger.leader.state.ledger.position(), &answer);
+    logger.log(refusal.expect("the name is taken"));
+    for skipped in [0, namesake] {
+        let node = logger.without(skipped);
+        assert!(node.state.directory.has_user("ana"), "without entry {skipped}");
+        assert!(node.allows("ana") && !node.allows("anna"), "without entry {skipped}");
+    }
 }
 
 #[test]
