@@ -42,7 +42,7 @@ The oracle already put expiries, restarts, models, unbindings and dismissals bet
 - the skip of a recent write, which is held to the reference model without that write.
 
 At first 20 of under 400 histories failed. They showed [edges that outlived their skip](bugs/skip_loses_its_own_sweeps.md), [attempts that were misread](bugs/skip_misreads_whole_entries.md), and later [a tuple that a rename lost](bugs/skip_drops_an_older_models_tuple.md).
-The new seeds have been run only a few hundred times. Seed 1125000231, which CI does not run, still **fails**: a search of the trail misses an unbinding's effect at its step. Its checks and tuples are right. A skipped sweep would move that effect to a later entry, but that has not been confirmed.
+The new seeds have been run only a few hundred times. Seed 1125000231 failed through [the oracle's own fault](bugs/oracle_fails_a_search_after_a_skip.md).
 
 `verify --stages` freezes, kills and cuts off nodes, dismisses the sender, and unbinds a store, each while a large request with expiring grants is under way. With `--backups` it also takes backups then, and holds their restores to the record.
 No interface shows a stage, so it aims by the time that such a request takes, and can miss. It is therefore no part of CI. Its checker knows neither bindings nor a second history, so it judges only what an unbinding does to the rest, and it leaves skips to the oracle.

@@ -1,11 +1,11 @@
-# One seed of the oracle fails a search of the trail after a skip
+# One seed of the oracle failed a search of the trail after a skip
 
-State: open.
+State: no bug.
 
-**How it showed.** Seed 1125000231, which is not among those of the tests. Its checks and tuples are right.
+**How it showed.** A developer ran seed 1125000231. A search by subject missed the step that unbound a store. Its checks and tuples were right.
 
-**Cause.** It is not traced, and [may be the oracle's own](../suspected-losses.md).
+**Cause.** The oracle was wrong. It had skipped a sweep, at position 217, so each later sweep did the work of the one before it. The unbinding stayed at 250, and was in force there. The sweep of its unused copies of memberships moved from 251 to 252, which the oracle counts towards the next step. No document says at which position a sweep comes.
 
-**Fix.** None was tried.
+**Fix.** After the skip of a sweep, the oracle counts a later sweep's record towards its first step, provided that it has the very same effects. Every other record must stay where it was.
 
-**Test.** None but that seed.
+**Test.** The seed is now among `histories_that_once_disagreed_agree`.

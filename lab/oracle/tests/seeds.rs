@@ -84,10 +84,10 @@ fn every_tool_agrees_with_brute_force_while_many_stores_are_bound() {
 }
 
 /// In the first, a rename moves a typed name's membership. In the second, only one spelling of a
-/// deleted user's name holds anything.
+/// deleted user's name holds anything. In the third, a skipped sweep delays an unbinding's own.
 #[test]
 fn histories_that_once_disagreed_agree() {
-    for seed in [1_200, 6_119] {
+    for seed in [1_200, 6_119, 1_125_000_231] {
         inforce_oracle::run(seed..seed + 1, 1).unwrap_or_else(|it| panic!("{it}"));
     }
 }

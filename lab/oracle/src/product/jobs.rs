@@ -66,6 +66,9 @@ impl Node {
         if reply.is_empty() && !is_amendment(entry) {
             self.idle_entries.push(self.position());
         }
+        if *entry == Entry::Sweep.encode() {
+            self.idle_sweeps.push(self.position());
+        }
         reply
     }
 

@@ -1,11 +1,12 @@
 //! What a node's handlers and its leader do around the state machine, one request at a time.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::{io, mem};
 
 use bytes::Bytes;
-use inforce_api::{Administration, Problem, Receipt, RequestId, Ulid, WriteRequest};
+use inforce_api::{Administration, AuditEntry, Problem, Receipt, RequestId, Ulid, WriteRequest};
 use inforce_audit::{Reader, SegmentStore, Trail};
 use inforce_index::Delta;
 use inforce_ledger::{Outcome, Pin, Request};
@@ -14,8 +15,10 @@ use inforce_rights::{Act, Actor, Refusal};
 use inforce_scim::{Operation, Resource};
 use inforce_standalone::{Answer, Applied, Entry, Progress, Standalone, declined};
 use serde::de::DeserializeOwned;
+use serde_json::json;
 
 use super::jobs::Follower;
+use super::read;
 
 /// The state and the audit trail of a cluster of one.
 pub(crate) struct Node {
@@ -35,6 +38,10 @@ pub(crate) struct Node {
     /// The entries of this history that have decided nothing, and those that have applied a write.
     pub(crate) idle_entries: Vec<Position>,
     pub(crate) writes: Vec<Position>,
+    /// The sweeps among the idle entries.
+    pub(super) idle_sweeps: Vec<Position>,
+    /// Where a sweep's record was at first, if the skip of an earlier sweep has made it later.
+    pub(crate) first_swept_at: BTreeMap<Position, Position>,
 }
 
 /// A write that has applied, or that would.
@@ -59,6 +66,8 @@ impl Node {
             keeps_log: false,
             idle_entries: Vec::new(),
             writes: Vec::new(),
+            idle_sweeps: Vec::new(),
+            first_swept_at: BTreeMap::new(),
         }
     }
 
@@ -84,7 +93,22 @@ impl Node {
         }
         node.keep_log()?;
         node.elect();
+        node.first_swept_at = self.first_swept_at.clone();
+        // Each later sweep then does the work of the one before it.
+        if skipped.is_some_and(|it| self.idle_sweeps.contains(&it)) {
+            for (old, new) in self.own_records()?.into_iter().zip(node.own_records()?) {
+                if old.effects == new.effects && old.position < new.position {
+                    node.first_swept_at.insert(new.position, old.position);
+                }
+            }
+        }
         Ok(node)
+    }
+
+    /// The records that no request has made, oldest first.
+    fn own_records(&self) -> io::Result<Vec<AuditEntry>> {
+        let query = json!({"actor": "inforce", "oldest_first": true, "limit": 1_000});
+        Ok(self.trail().search(&read(&query)).map_err(io::Error::other)?.entries)
     }
 
     /// S1: logs that the last entry has turned `request` down, if its `reply` says so.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use inforce_api::{AuditQuery, Effect, TupleEffects, Verdict, time};
+use inforce_api::{AuditEntry, AuditQuery, Effect, TupleEffects, Verdict, time};
 use inforce_audit::ReadError;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -29,12 +29,13 @@ impl Scene<'_> {
         let page = self.product.node.trail().search(&read(&query))?;
         ensure!(page.next.is_none(), "a short trail takes several pages");
         self.coverage.count(Seen::AuditEntryFound, page.entries.len());
+        let at_first = |it: &AuditEntry| {
+            *self.product.node.first_swept_at.get(&it.position).unwrap_or(&it.position)
+        };
+        let positions = Vec::from_iter(page.entries.iter().map(at_first));
         for (pair, nth) in self.moments.windows(2).zip(1..) {
             let [before, after] = pair else { unreachable!("it is a pair") };
-            let is_found = page
-                .entries
-                .iter()
-                .any(|it| before.position < it.position && it.position <= after.position);
+            let is_found = positions.iter().any(|&it| before.position < it && it <= after.position);
             let is_due = after.mentions.iter().any(is_named);
             ensure!(is_found || !is_due || !after.is_applied, "{query} misses step {nth}");
             // Other steps may write more than comes of it, such as a deactivation that is there.
