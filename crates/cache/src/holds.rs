@@ -143,7 +143,12 @@ impl Holds {
                     }
                 }
             }
+            replica.note_holds_idle(self.is_idle());
         }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.holds.is_empty() && self.waiting.is_empty() && self.desk.leftovers().is_empty()
     }
 
     /// Does all that is due. Call it before each of the replica's ticks.
@@ -257,10 +262,11 @@ impl Holds {
                 replica.hurry();
             }
         }
-        if !(self.holds.is_empty() && self.waiting.is_empty() && self.desk.leftovers().is_empty()) {
+        if !self.is_idle() {
             self.needed_at = now;
         }
         self.report_leftovers(now, replica);
+        replica.note_holds_idle(self.is_idle());
         self.is_active = self.needed_at > Moment::ZERO && now < self.needed_at + LINGERS_FOR;
         replica.declare_holds(now, self.is_active);
         self.desk.publish(self.position, self.covered_until, self.by_stream.len());

@@ -196,6 +196,7 @@ fn to_relay(message: &protocol::ToRelay) -> impl Display {
         }
         protocol::ToRelay::Holds(it) => write!(f, "at {}, {:?}", it.blame.upto, it.count),
         protocol::ToRelay::Leftover(it) => write!(f, "{it:?}"),
+        protocol::ToRelay::SessionsEnded => write!(f, "has no session left"),
         protocol::ToRelay::Left(_) => write!(f, "has left"),
     })
 }

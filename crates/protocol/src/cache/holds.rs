@@ -48,6 +48,8 @@ pub(super) struct Holds {
     told: Vec<(RelayId, [u64; 2])>,
     /// Whether a write may be waiting for what the home has not been told.
     pub(super) is_pressing: bool,
+    /// Whether it has had holds, and all their sessions have ended.
+    pub(super) is_idle: bool,
 }
 
 impl Holds {
@@ -63,6 +65,7 @@ impl Holds {
             leftovers: Leftovers::default(),
             told: Vec::new(),
             is_pressing: false,
+            is_idle: false,
         }
     }
 
@@ -141,6 +144,14 @@ impl Holds {
     pub(super) fn tell(&mut self, relay: RelayId, effects: &mut VecDeque<Effect>) {
         if self.tallies.version() > 0 || self.leftovers.version() > 0 {
             self.tell_news(relay, effects);
+        }
+    }
+
+    /// L2: call it before `relay` is told that the cache has left.
+    pub(super) fn sign_off(&mut self, relay: RelayId, effects: &mut VecDeque<Effect>) {
+        if self.is_idle {
+            self.tell(relay, effects);
+            effects.push_back(Effect::Tell(relay, ToRelay::SessionsEnded));
         }
     }
 

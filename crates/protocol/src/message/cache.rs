@@ -21,6 +21,8 @@ pub enum ToRelay {
     Holds(HoldTally),
     /// Comes before the next report (L7).
     Leftover(Leftover),
+    /// The link's incarnation is leaving, and no session that it had a hold for can be open (L2).
+    SessionsEnded,
 }
 
 /// All that a cache has to say. Each says it all again, so only the newest matters.

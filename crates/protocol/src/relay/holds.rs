@@ -78,6 +78,14 @@ impl Holders {
         }
     }
 
+    /// L2: the cache has no session left, and will take no other.
+    pub(super) fn strike_off(&mut self, cache: &Incarnation) {
+        if let Some(holder) = self.holders.get_mut(cache) {
+            holder.until = Moment::ZERO;
+            self.review_at = Moment::ZERO;
+        }
+    }
+
     pub(super) fn hear_tally(&mut self, tally: HoldTally) {
         self.tallies.push(tally);
     }

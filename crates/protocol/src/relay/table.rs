@@ -137,13 +137,16 @@ impl Table {
 
     /// Takes a message that arrived on `link` before `now`.
     pub fn hear(&mut self, now: Clocks, link: usize, message: ToRelay) {
-        let Some(&mut Link { server, may_hold, .. }) = self.turns.link(link) else { return };
+        let Some(&mut Link { server, may_hold, last, .. }) = self.turns.link(link) else { return };
         match message {
             ToRelay::Request(request) => self.request(now.raw, link, &request),
             ToRelay::Left(incarnation) => self.caches.leave(now.raw, server, incarnation),
             ToRelay::Holds(tally) if may_hold => self.holders.hear_tally(tally),
             ToRelay::Leftover(leftover) if may_hold => self.holders.hear_leftover(leftover),
-            ToRelay::Holds(_) | ToRelay::Leftover(_) => {}
+            ToRelay::SessionsEnded if may_hold => {
+                last.inspect(|it| self.holders.strike_off(&it.incarnation));
+            }
+            ToRelay::Holds(_) | ToRelay::Leftover(_) | ToRelay::SessionsEnded => {}
         }
         self.turns.push(Queue::Heard, link);
     }

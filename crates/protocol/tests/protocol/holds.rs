@@ -201,3 +201,16 @@ fn the_holds_of_a_distant_cache_stand_although_each_lease_ends_before_it_arrives
         }
     }
 }
+
+#[test]
+fn a_cache_that_has_left_is_unheard_unless_all_its_sessions_had_ended() {
+    for is_idle in [true, false] {
+        let mut world = with_cache(World::new(3), &[]);
+        seek_cover(&mut world);
+        world.tell_cache(0, |replica, _| {
+            replica.note_holds_idle(is_idle);
+            replica.leave();
+        });
+        assert_eq!(Receipts::default().next(&mut world, &[0, 1, 2]).unheard, u32::from(!is_idle));
+    }
+}

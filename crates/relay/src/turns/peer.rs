@@ -97,7 +97,7 @@ impl Peer {
             ToRelay::Request(_) if self.incarnation.is_some() => return Err(LinkError::OverLimit),
             ToRelay::Request(request) => *self.incarnation.insert(request.incarnation),
             ToRelay::Left(incarnation) => incarnation,
-            ToRelay::Holds(_) | ToRelay::Leftover(_) => return Ok(()),
+            ToRelay::Holds(_) | ToRelay::Leftover(_) | ToRelay::SessionsEnded => return Ok(()),
         };
         let server = &self.wire.peer_certificate().holder;
         relay.lender.incarnations.admit(Instant::now(), server, named)
