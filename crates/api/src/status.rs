@@ -170,7 +170,7 @@ pub struct RelayStatus {
     pub state: RelayState,
     /// The last position that it has reported for all its caches.
     pub applied: Position,
-    /// The length of its latest lease from the answering node: about what its death costs a write.
+    /// How long the answering node's leases last from its latest renewal: about what its death costs a write.
     pub lease_ms: u64,
     /// The time left on its longest lease from the answering node.
     pub lease_left_ms: u64,
@@ -208,7 +208,7 @@ pub struct CacheStatus {
     pub relay: String,
     /// That relay's site. Null if it runs in a node.
     pub site: Option<SiteName>,
-    /// The length of its latest lease.
+    /// How long its leases last from its latest renewal.
     pub lease_ms: u64,
     /// The time left on its longest lease.
     pub lease_left_ms: u64,

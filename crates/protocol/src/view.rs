@@ -25,7 +25,7 @@ pub struct CacheView {
     pub standing: Standing,
     /// Whether it has had no lease that it could use for longer than a check waits.
     pub refusing: bool,
-    /// The length of its leases.
+    /// How long its leases last from its latest renewal.
     pub lease: Duration,
     /// Until the last of them runs out.
     pub lease_left: Duration,
@@ -46,6 +46,7 @@ impl CacheView {
             let is_same = (other.name, other.incarnation) == (kept.name, kept.incarnation);
             if is_same {
                 kept.lease_left = kept.lease_left.max(other.lease_left);
+                kept.lease = kept.lease.max(other.lease_left);
                 if other.standing == Standing::Delaying {
                     kept.standing = Standing::Delaying;
                 }
@@ -67,7 +68,7 @@ pub struct RelayView {
     pub applied: Position,
     /// Whether writes wait for it. A relay without caches holds no lease, and is current while it is heard.
     pub standing: Standing,
-    /// The length of the latest lease that this node granted it.
+    /// How long this node's leases to it last from the latest renewal.
     pub lease: Duration,
     /// Until the last of this node's leases to it runs out.
     pub lease_left: Duration,

@@ -31,7 +31,7 @@ pub(super) struct Relay {
     pub(super) transit: Transit,
     pub(super) left_at: Option<Moment>,
     pub(super) is_linked: bool,
-    /// Whether it last asked for more than an empty lease, and what it got.
+    /// Whether it last asked for more than an empty lease, and how long its leases last from then.
     pub(super) wants_lease: bool,
     pub(super) lease: Duration,
     pub(super) census: Headcount,

@@ -41,6 +41,8 @@ pub(super) struct Cache {
     /// What it asks for, and what it would get if the relay's own leases allowed.
     pub(super) asked: Duration,
     pub(super) lease: Duration,
+    /// From its last grant until all its leases end. An earlier one may outlast the renewal (N1).
+    leased_for: Duration,
     /// The floor of a grant that it has yet to reach, and when that was.
     pub(super) lacks: Option<(Position, Moment)>,
     /// When it last had a lease that it could use within the grace period.
@@ -84,6 +86,7 @@ impl CacheRow {
 
     /// It has been granted a lease with this `floor`.
     pub(super) fn note_grant(&mut self, now: Moment, floor: Position) {
+        self.about.leased_for = self.account.last_expiry().since(now);
         if self.account.reported() >= floor {
             self.about.served_at = now;
             self.about.lacks = None;
@@ -96,14 +99,15 @@ impl CacheRow {
         let Self { key: (name, incarnation), account, about } = self;
         let is_renewing = now < about.served_at + RENEWING + round;
         let could_answer_at = about.served_at + about.lease;
+        let lease_left = account.last_expiry().since(now);
         CacheView {
             name: *name,
             incarnation: *incarnation,
             applied: account.applied(),
             standing: Standing::of(now, account, log, round, is_renewing),
             refusing: now >= could_answer_at + GRACE_PERIOD || about.served_at == Moment::ZERO,
-            lease: about.lease,
-            lease_left: account.last_expiry().since(now),
+            lease: about.lease.max(about.leased_for).max(lease_left),
+            lease_left,
             silent_for: now.since(about.heard_at),
             clock: about.health.clock,
             is_home: about.is_home,

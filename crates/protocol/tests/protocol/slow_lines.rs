@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use inforce_protocol::{DEFAULT_LONGEST_LEASE, GRACE_PERIOD};
+use inforce_protocol::{CacheView, DEFAULT_LONGEST_LEASE, GRACE_PERIOD};
 
 use crate::waits::fleet;
 use crate::world::{At, BURST, Message, PROMPT, World, ms};
@@ -128,8 +128,11 @@ fn after_a_burst_status_shows_how_long_a_write_would_wait_for_a_cache() {
         world.caches.iter_mut().for_each(|it| it.apply_takes = Duration::ZERO);
         world.run(ms(pause));
         world.freeze([At::Cache(0)]);
-        let left = world.views()[0].lease_left;
+        let CacheView { lease, lease_left: left, .. } = world.views()[0];
         let wait = world.write();
+        for shown in [lease, world.views()[0].lease] {
+            assert!(wait <= shown + PROMPT, "{wait:?}, with a lease of {shown:?}");
+        }
         assert!((ms(200)..=left + PROMPT).contains(&wait), "{wait:?}, with {left:?} left");
     }
 }
