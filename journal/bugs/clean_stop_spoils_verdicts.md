@@ -1,11 +1,14 @@
 # A clean stop of an agent that lately had holds makes removals unverified for 2 s
 
-State: open.
+State: mended.
 
 **How it showed.** An independent tester of verdicts stopped an agent 1 s after its only hold had been released. For 2.3 s every revocation was `unverified`, with one server unheard.
 
 **Cause.** A cache stays on the rolls for 10 s after its last hold, and leaving does not strike it off. L7 has made an unheard server count towards the verdict.
 
-**Fix.** None was tried. A cache that leaves with no hold and no leftover could say so, and its relays could then strike it off at once.
+**Fix.** A cache that leaves with no hold and no leftover sends its last tallies, and then says `SessionsEnded`. Its relays strike it off at once (L2). The same goes for a cache that loads afresh.
+A cache that leaves a session open is still unheard for 2 s, as it must be.
 
-**Test.** There is none, since a write would have to arrive within those 2 s.
+**Test.** The cluster's `an_agent_that_has_stopped_is_unheard_only_if_it_left_a_session_open`, and the protocol's `a_cache_that_has_left_is_unheard_unless_all_its_sessions_had_ended`.
+
+**Cost.** A new message on the link from a cache to its relay.

@@ -1,6 +1,6 @@
 # A scoped relay that loads afresh makes its servers reload too
 
-State: open.
+State: mended.
 
 **How it showed.** An independent tester of the core found it at `aab1c9f3`. A relay with a scope loads afresh when one of its stores is bound. Its servers then reload too, and cannot answer meanwhile.
 
@@ -8,6 +8,10 @@ State: open.
 
 On real processes it showed for 4 changes of binding out of 4, and each ended the server's held session.
 
-**Fix.** None was built. A cache that was served within the last second could ask its lifeline's node before it reloads, which `Homes::compacted` now leaves out.
+**Fix.** A relay that lacks the log because its own scope has changed says `Skipped`, and no longer `Compacted`. A cache that has had a lease within the last second then takes that log from a node to which it keeps a link. It reloads only if it has no such link, or the nodes lack the log too.
+After `Compacted` it still asks no node. The relay's window may have overflowed, and each server would then fetch the whole burst over the site's line.
 
-**Test.** `known_issue_a_cache_reloads_when_only_its_sites_relays_lack_the_log`, in the protocol's `failures/sites.rs`.
+**Test.** The cluster's `a_session_outlives_the_reload_of_its_servers_relays`, and the protocol's `a_cache_takes_from_a_node_the_log_that_only_its_sites_relays_have_skipped`.
+The first repeats its scene until two rounds in a row spare the session, since it cannot force a link to a node.
+
+**Cost.** A new message on the link from a relay to its caches. Each such server follows a node for a moment.

@@ -36,6 +36,7 @@ pub(crate) enum Event {
     /// Some of a long message has come. On a slow line that is the only sign that the link works.
     Progress,
     Compacted,
+    Skipped,
     Rescoped,
     Records(Vec<SignedRecord>),
     Revoked(Vec<CertificateId>),
@@ -234,6 +235,7 @@ impl Open {
                 Event::Range(Range { delta: std::mem::take(&mut self.parts).freeze(), ..range })
             }
             FromRelay::Part(part) => self.append(&part).map(|()| Event::Progress)?,
+            FromRelay::Skipped => Event::Skipped,
             FromRelay::Rescoped => Event::Rescoped,
             FromRelay::Compacted => Event::Compacted,
             FromRelay::Records(records) => Event::Records(records),

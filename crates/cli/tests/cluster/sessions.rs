@@ -1,6 +1,7 @@
 //! Holds: a write waits for the open sessions that it takes away, and its receipt counts them (L1 to L7).
 
 mod clients;
+mod departures;
 
 use std::fs;
 use std::time::{Duration, Instant};
@@ -83,6 +84,12 @@ async fn cluster(servers: usize, sites: usize) -> Cluster {
 
 fn agent(cluster: &Cluster, server: usize, path: &str) -> String {
     format!("{}{path}", cluster.server(server).url.as_ref().unwrap())
+}
+
+async fn start_agent(cluster: &Cluster) {
+    cluster.server(0).start().unwrap();
+    let ready = async || http(Method::GET, agent(cluster, 0, "/readyz")).send().await.is_ok();
+    eventually("the agent listens", ready).await;
 }
 
 fn question(words: &str) -> Value {
@@ -351,9 +358,7 @@ async fn a_hold_needs_an_allowed_check_sound_terms_and_a_certificate_that_permit
     for (line, status) in [(issue, 403), (&permit, 200)] {
         cluster.server(0).stop().await;
         run(&cluster, &[line, "cert renew tls/server-1 --ca ca"]).await;
-        cluster.server(0).start().unwrap();
-        let ready = async || http(Method::GET, agent(&cluster, 0, "/readyz")).send().await.is_ok();
-        eventually("the agent listens", ready).await;
+        start_agent(&cluster).await;
         assert_eq!(ask("subject", json!("bo")).await.0, status);
     }
 }
@@ -578,22 +583,4 @@ async fn a_later_block_counts_a_stuck_session_and_a_later_tuple_does_not() {
         cluster.inforce(line).run().await.ended(3, "1 session may still be open");
     }
     run(&cluster, &[&format!("grant {nurse}")]).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "no receipt counts the session")]
-async fn known_issue_a_stuck_session_on_a_server_that_stays_cut_off_is_in_no_receipt() {
-    let cluster = cluster(1, 0).await;
-    run(&cluster, &["grant ana read ward/4"]).await;
-    let mut stuck = hold(&cluster, 0, "ana read ward/4").await;
-    cluster.network.set_where(|from, to| [from, to].contains(&"server-1"), Flow::Cut);
-    stuck.revoked().await;
-    let mut ids = 0..;
-    eventually("the server is off the rolls", async || {
-        let id = ids.next().unwrap().to_string();
-        write(&cluster, 0, &id, change("grant", "bo")).await["holds"] == counts(0, 0)
-    })
-    .await;
-    let receipt = write(&cluster, 0, "fired", change("revoke", "ana")).await;
-    assert_eq!(receipt["holds"]["unconfirmed"], 1, "no receipt counts the session");
 }

@@ -107,6 +107,8 @@ pub enum FromRelay {
     Revoked(Vec<CertificateId>),
     /// The server's scope has changed since the cache's position, so it must load afresh (O2).
     Rescoped,
+    /// The relay's own scope has changed since the cache's position, so only others have that log (O2).
+    Skipped,
 }
 
 /// A relay's answer to a [`CacheRequest`].

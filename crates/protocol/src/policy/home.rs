@@ -8,6 +8,7 @@
 
 mod choice;
 mod lifeline;
+mod missing_log;
 mod refuge;
 mod spares;
 
@@ -52,9 +53,6 @@ const FLOWING: Duration = Duration::from_millis(250);
 
 /// A cache that needs another registrar takes its home, once it has been there for this long.
 const REGISTERS_AFTER: Duration = Duration::from_secs(1);
-
-/// A relay that lacks the log which the cache needs is asked again after this long, if no other has sent it.
-const ASK_COMPACTED_AFTER: Duration = Duration::from_secs(2);
 
 /// How often the cache looks for a better home.
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
@@ -343,18 +341,6 @@ impl Homes {
                 talk.owed = Some(talk.was_empty || talk.owed == Some(true));
             }
         }
-    }
-
-    /// Notes that `relay` lacks the log that the cache needs, and says whether all do that could serve.
-    pub(crate) fn compacted(&mut self, now: Moment, relay: RelayId) -> bool {
-        let index = self.index_of(relay);
-        let contact = &mut self.contacts[index];
-        contact.lacks_log = true;
-        contact.compacted_until = now + ASK_COMPACTED_AFTER;
-        self.review_at = Moment::ZERO;
-        // A site's relay has asked the nodes already.
-        let is_node = contact.is_node();
-        self.contacts.iter().all(|it| it.lacks_log || !it.is_well(now) || it.is_node() && !is_node)
     }
 
     /// Does all that is due. `nodes` are those that the cache's log names.

@@ -11,8 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use inforce_feed::{PART_BYTES, Piece, Stretch, clock};
-use inforce_link::{Frame, UnderWay};
-use inforce_protocol::{FromRelay, Moment};
+use inforce_link::{Frame, Identity, UnderWay};
+use inforce_protocol::{FromRelay, Member, Moment, Position};
 
 use super::Turns;
 use super::peer::{Peer, Place};
@@ -125,6 +125,17 @@ impl Turns {
         true
     }
 
+    /// Says why this relay cannot send the log after `position`.
+    fn lack_of_log_after(&self, position: Position) -> FromRelay {
+        if let Identity::Relay { name, .. } = *self.relay.dialer.credentials().identity()
+            && let (_, Some(scopes)) = self.relay.past.scopes()
+            && scopes.of(Member::Relay(name)).is_some_and(|own| own.since > position)
+        {
+            return FromRelay::Skipped;
+        }
+        FromRelay::Compacted
+    }
+
     /// What `peer` is to be sent next, or how long it must wait.
     fn next_piece(&self, peer: &mut Peer) -> Result<Option<FromRelay>, Duration> {
         if let (None, Some((sent, upto)), Some(debt)) = (&peer.unsent, peer.owed(), &mut peer.debt)
@@ -141,7 +152,7 @@ impl Turns {
                 }
                 Next::Compacted => {
                     debt.sent = None;
-                    return Ok(Some(FromRelay::Compacted));
+                    return Ok(Some(self.lack_of_log_after(sent)));
                 }
             };
             // What is new, every cache needs, however many a server has.

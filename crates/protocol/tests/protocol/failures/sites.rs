@@ -180,15 +180,32 @@ fn no_write_waits_for_the_requests_that_a_site_had_sent_before_it_was_cut_off() 
     }
 }
 
-/// A scoped relay says so when any of its stores is bound, since it then loads afresh.
-#[test]
-#[should_panic(expected = "it reloads although the nodes have the log")]
-fn known_issue_a_cache_reloads_when_only_its_sites_relays_lack_the_log() {
-    let (mut world, site) = site_at(2, true);
-    for relay in site {
-        world.deliver(At::Relay(relay), At::Cache(0), Message::FromRelay(FromRelay::Compacted));
+/// Whether a cache reloads for an entry that its site's relays do not send it, with this `excuse`.
+fn reloads_after(excuse: &FromRelay, nodes_lack_it: bool, round_trip_ms: u64) -> bool {
+    let (mut world, _) = site_at(round_trip_ms, true);
+    world.hold(move |from, to, it| {
+        to == At::Cache(0) && it.is_range() && (nodes_lack_it || !matches!(from, At::Relay(0..3)))
+    });
+    let position = world.commit(ONE);
+    for _ in 0..GRACE_PERIOD.as_millis() {
+        world.run(ms(1));
+        for (from, to, _) in std::mem::take(&mut world.held) {
+            let said = if matches!(from, At::Relay(0..3)) { &FromRelay::Compacted } else { excuse };
+            world.deliver(from, to, Message::FromRelay(said.clone()));
+        }
     }
-    assert_eq!(world.caches[0].reload, None, "it reloads although the nodes have the log");
+    let cache = &world.caches[0];
+    assert!(cache.reload.is_some() || cache.replica.head().history.position() == position);
+    cache.reload.is_some()
+}
+
+#[test]
+fn a_cache_takes_from_a_node_the_log_that_only_its_sites_relays_have_skipped() {
+    for round_trip in [2, 85, 200] {
+        assert!(!reloads_after(&FromRelay::Skipped, false, round_trip), "at {round_trip}");
+        assert!(reloads_after(&FromRelay::Skipped, true, round_trip), "at {round_trip}");
+        assert!(reloads_after(&FromRelay::Compacted, false, round_trip), "at {round_trip}");
+    }
 }
 
 #[test]

@@ -318,6 +318,9 @@ impl World {
             Message::FromRelay(FromRelay::Range(range)) => {
                 cache.replica.range(now, self.relays[from].id, range)
             }
+            Message::FromRelay(FromRelay::Skipped) => {
+                cache.replica.skipped(now, self.relays[from].id)
+            }
             Message::FromRelay(FromRelay::Compacted) => {
                 cache.replica.compacted(now, self.relays[from].id)
             }
