@@ -3,6 +3,7 @@
 import asyncio
 import os
 import subprocess
+import sys
 import time
 import uuid
 from contextlib import closing, suppress
@@ -269,6 +270,30 @@ def test_a_forked_child_leaves_its_parents_holds_alone_and_has_its_own(app):
         assert app.ask("exit") == "parent"
         assert app.take_away([inherited], "revoke", ana) == ONE_CLOSED
         assert parents
+
+
+@pytest.mark.parametrize("hooks", ["hooked", "unhooked"])
+@pytest.mark.parametrize("threads", ["native", "gevent"])
+def test_in_python_a_parent_and_its_child_each_hear_of_a_revocation(cluster, threads, hooks):
+    host = [sys.executable, ROOT / "sdks/conformance/python/forking_host.py", threads, hooks]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+
+    def hear(process):
+        if (word := process.stdout.readline().strip()) == "not_current":
+            raise Lapsed
+        return word
+
+    @with_a_lease
+    def _(ana):
+        cluster.write(grant(ana))
+        with (
+            driving(DRIVERS["python"], cluster.cache) as sdk,
+            subprocess.Popen([*host, cluster.cache, ana], **pipes) as both,
+        ):
+            assert hear(both) == "held"
+            receipt = App(sdk, cluster.urls, cluster.token).take_away([], "revoke", ana)
+            assert [hear(both), hear(both)] == ["denied", "denied"]
+            assert receipt == ("verified", {"closed": 2}, [])
 
 
 BLOCKED_LOOP = """

@@ -550,6 +550,27 @@ def test_sqlalchemy_refuses_many_values_that_only_their_own_table_ties_to_the_ro
     assert listed == allowed(store, "user:a", ["team"])
 
 
+@pytest.mark.parametrize("team", [TEAMS.c, Membership], ids=["core", "orm"])
+def test_sqlalchemy_refuses_many_values_that_are_the_same_for_every_row(engine, team):
+    store = store_of(["team"], [("user:a", "reads", "team:1")])
+    plan = store.plan("user:a", "can_read", "chart", columns={"team": COLUMNS["team"]})
+
+    def select(rows):
+        return ids(engine, sa.select(Chart.id).where(plan.sqlalchemy(id=Chart.id, team=rows)))
+
+    highest = sa.select(team.team).where(team.chart == Chart.id).order_by(team.team.desc()).limit(1)
+    for untied in [
+        sa.select(team.team),
+        sa.select(team.team).join(Chart, team.chart == Chart.id).correlate(Chart),
+        sa.select(highest.subquery().c.team),
+    ]:
+        with pytest.raises(inforce.BadArgument, match="every row"):
+            select(untied)
+
+    expected = [int(it["id"]) for it in ROWS if it["team"] == ["1"]]
+    assert expected and select(sa.select(highest.correlate(Chart).subquery().c.team)) == expected
+
+
 class Paged(Base):
     __table__ = Chart.__table__
     peers = orm.relationship(
@@ -683,6 +704,22 @@ def test_django_refuses_a_queryset_that_picks_among_its_rows(engine, django_mode
     expected = [int(it["id"]) for it in ROWS if it["team"] == ["1"]]
     assert expected
     assert select(teams.filter(pk__in=others.values("pk")[:1])) == expected
+
+
+def test_django_refuses_many_values_that_are_the_same_for_every_row(engine, django_models):
+    record, team = django_models
+    store = store_of(["team"], [("user:a", "reads", "team:1")])
+    plan = store.plan("user:a", "can_read", "chart", columns={"team": COLUMNS["team"]})
+
+    def select(chart):
+        highest = team.objects.filter(chart=chart).order_by("-team").values("pk")[:1]
+        visible = plan.django(id="pk", team=(team.objects.filter(pk__in=highest), "team"))
+        return sorted(it.id for it in record.objects.using(engine.name).filter(visible).only("id"))
+
+    with pytest.raises(inforce.BadArgument, match="every row"):
+        select(models.OuterRef("pk"))
+    expected = [int(it["id"]) for it in ROWS if it["team"] == ["1"]]
+    assert expected and select(models.OuterRef(models.OuterRef("pk"))) == expected
 
 
 def test_the_form_of_cerbos_keeps_a_block_whose_column_has_no_stated_type(engine):

@@ -29,7 +29,8 @@ IDS_AT_ONCE = 1000
 
 Events = Generator[dict[str, Any], None, None]
 
-_links: dict[str, "_Link"] = {}
+# By pid too, since a server that forks in C may run no hook.
+_links: dict[tuple[int, str], "_Link"] = {}
 _sockets: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
 
 
@@ -50,7 +51,8 @@ class Agent:
         self._link().end(claim)
 
     def _link(self) -> "_Link":
-        return _links.get(self._path) or _links.setdefault(self._path, _Link(self._path))
+        key = os.getpid(), self._path
+        return _links.get(key) or _links.setdefault(key, _Link(self._path))
 
 
 class _Link:
@@ -143,13 +145,14 @@ class _Link:
 
 def _request(path: str, route: str, body: bytes = b"", silence: float = TIMEOUT) -> Events:
     """The lines of the reply. In HTTP/1.0 it has no chunks, and ends with its connection."""
+    owner = os.getpid()
     with socket.socket(socket.AF_UNIX) as connection:
         _sockets.add(connection)
         connection.settimeout(TIMEOUT)
         connection.connect(path)
         head = f"{route} HTTP/1.0\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n"
         connection.sendall(head.encode() + body)
-        lines = _lines(connection)
+        lines = _lines(connection, owner)
         if not (headers := list(itertools.takewhile(bytes.strip, lines))):
             raise ConnectionError("no reply")
         if (status := int(headers[0].split()[1])) >= 300:
@@ -158,11 +161,12 @@ def _request(path: str, route: str, body: bytes = b"", silence: float = TIMEOUT)
         yield from map(_parse, lines)
 
 
-def _lines(connection: socket.socket) -> Generator[bytes, None, None]:
+def _lines(connection: socket.socket, owner: int) -> Generator[bytes, None, None]:
     """`makefile` would do, but for its lock, which a forked child inherits while it is taken."""
     rest = b""
-    while received := connection.recv(65536):
-        *lines, rest = (rest + received).split(b"\n")
+    # A greenlet that waits here goes on in a forked child too, and must take nothing there.
+    while connection.recv(1, socket.MSG_PEEK) and os.getpid() == owner:
+        *lines, rest = (rest + connection.recv(65536)).split(b"\n")
         yield from lines
     if rest:
         yield rest

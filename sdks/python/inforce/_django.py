@@ -45,6 +45,19 @@ class _Test(models.Func):  # type: ignore[misc]
         return re.sub("[@?]", fill, text), params
 
 
+class _Tied(models.Exists):  # type: ignore[misc]
+    """A test of a `many` field, whose queryset must depend on the query's row."""
+
+    def as_sql(self, *args: Any, **options: Any) -> Any:
+        if not self.get_external_cols():
+            raise BadArgument(
+                "the queryset of a `many` field gives every row the same values: tie it to the "
+                'row with OuterRef("pk"), or in a subquery with OuterRef(OuterRef("pk"))',
+                "bad_setting",
+            )
+        return super().as_sql(*args, **options)
+
+
 class _OneValueEach(models.Expression):  # type: ignore[misc]
     """Is true, or an error if a row can have several values in one of these fields.
 
@@ -116,7 +129,7 @@ def condition(plan: Plan, fields: Mapping[str, Any]) -> Any:
         rows, field = fields[name]
         # An alias shares the queryset's joins, where a second `filter` would join other rows.
         rows = rows.alias(inforce_value=_expression(field))
-        exists = models.Exists(rows.filter(_Test("inforce_value", sql)))
+        exists = _Tied(rows.filter(_Test("inforce_value", sql)))
         return models.Q(exists if "in" in part else ~exists)
 
     def join(is_and: bool, parts: list[Any]) -> Any:

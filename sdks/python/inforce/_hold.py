@@ -44,6 +44,7 @@ class Claim:
     ) -> None:
         self.request = request
         self.check = check
+        self.pid: int | None = None
         self.tag = 0
         self.id: str | None = None
         self.reason: str | None = None
@@ -60,7 +61,7 @@ class Claim:
             raise Denied()
         self._keeper.keep(self)
         if self._is_released:
-            self._keeper.end(self)
+            self._end()
 
     def begin(self, start_closing: Callable[[], None] | None) -> None:
         """Lets the session begin, unless a revocation has overtaken the keeper's reply."""
@@ -86,13 +87,21 @@ class Claim:
             self._is_closing = False
             is_over = is_closed or self._is_released
         if is_over:
-            self._keeper.end(self)
+            self._end()
 
     def release(self) -> None:
         with self._lock:
             self._is_released = True
             is_over = not self._is_closing
         if is_over:
+            self._end()
+
+    def is_ours(self) -> bool:
+        """A forked child hears of no revocation, and must not end its parent's hold."""
+        return self.pid == os.getpid()
+
+    def _end(self) -> None:
+        if self.is_ours():
             self._keeper.end(self)
 
 
@@ -102,7 +111,6 @@ class Hold:
     def __init__(self, claim: Claim, on_revoke: Callable[[], object] | None) -> None:
         self._claim = claim
         self._on_revoke = on_revoke
-        self._pid: int | None = None
 
     def __bool__(self) -> NoReturn:
         raise TypeError("a hold is neither true nor false: enter it with `with`")
@@ -110,11 +118,11 @@ class Hold:
     @property
     def reason(self) -> str | None:
         """Why it was revoked, such as "denied" or "not_current". None while it stands."""
-        return self._claim.reason if self._is_ours() else "not_current"
+        return self._claim.reason if self._claim.is_ours() else "not_current"
 
     def wait(self, timeout: float | None = None) -> bool:
         """Blocks until it is revoked, or for `timeout` seconds. Returns whether it is revoked."""
-        return not self._is_ours() or self._claim.revoked.wait(timeout)
+        return not self._claim.is_ours() or self._claim.revoked.wait(timeout)
 
     def __enter__(self) -> "Hold":
         close = self._on_revoke
@@ -144,20 +152,16 @@ class Hold:
         return self
 
     def __exit__(self, *error: object) -> None:
-        if self._is_ours():
+        if self._claim.is_ours():
             self._claim.release()
 
     async def __aexit__(self, *error: object) -> None:
         self.__exit__()
 
     def _adopt(self) -> None:
-        if self._pid is not None:
+        if self._claim.pid is not None:
             raise BadArgument("a hold can be entered only once", "bad_setting")
-        self._pid = os.getpid()
-
-    def _is_ours(self) -> bool:
-        """A forked child hears of no revocation, and must not end its parent's hold."""
-        return self._pid == os.getpid()
+        self._claim.pid = os.getpid()
 
     def _close_in_thread(self, close: Callable[[], object]) -> None:
         def run() -> None:

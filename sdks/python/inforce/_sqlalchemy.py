@@ -53,6 +53,13 @@ class _InferredTest(_Test):
     inherit_cache = True
 
 
+class _Tied(FunctionElement[Any]):
+    """A test of a `many` column, whose `select` must depend on the query's row."""
+
+    name = "inforce_tied"
+    inherit_cache = True
+
+
 class _Form(FunctionElement[Any]):
     """Its arguments are the SQL, the column, the number in the SQL's comment, and its lists."""
 
@@ -103,6 +110,27 @@ def _compile_inferred(test: _InferredTest, compiler: SQLCompiler, **options: Any
     return _compile(test, compiler, **options)
 
 
+@compiles(_Tied)
+def _compile_tied(tied: _Tied, compiler: SQLCompiler, **options: Any) -> str:
+    """A `select` takes no table from the query if it reads the same in a query that has none."""
+    [exists] = tied.clauses
+
+    def text_within(stack: list[Any]) -> str:
+        trial = type(compiler)(compiler.dialect, None)
+        trial.stack = stack
+        return trial.process(exists, **options)
+
+    empty = [{**it, "correlate_froms": set(), "asfrom_froms": set()} for it in compiler.stack]
+    if empty and text_within(empty) == text_within(list(compiler.stack)):
+        raise BadArgument(
+            "the select of a `many` column gives every row the same values: tie it to the row "
+            "with where(Carer.chart_id == Chart.id), and by no join or text. In a subquery, "
+            "add correlate(Chart) before subquery()",
+            "bad_setting",
+        )
+    return compiler.process(exists, **options)
+
+
 def condition(plan: Plan, columns: Mapping[str, Any]) -> Any:
     plan._demand(columns, lambda it: isinstance(it, sa.Select))
     values = {name: _value(name, it) for name, it in columns.items()}
@@ -117,7 +145,7 @@ def condition(plan: Plan, columns: Mapping[str, Any]) -> Any:
         if not many:
             return _Test(*forms)
         exists = _matching(columns[name], forms, columns["id"]).exists()
-        return exists if "in" in part else ~exists
+        return _Tied(exists if "in" in part else ~exists)
 
     if plan.filter is False:
         return sa.false()
@@ -137,8 +165,10 @@ def _value(name: str, column: Any) -> Any:
         return column
     # The test goes into its WHERE, and so would see the rows that these leave out.
     if not column.compare(column.limit(None).offset(None)) or _is_distinct_on(column):
-        message = f"{name} has LIMIT, OFFSET or DISTINCT ON: select from it as a subquery"
-        raise BadArgument(message, "bad_setting")
+        raise BadArgument(
+            f"{name} has LIMIT, OFFSET or DISTINCT ON: select from its correlate(Chart).subquery()",
+            "bad_setting",
+        )
     [value] = column.selected_columns
     return value
 
