@@ -6,6 +6,7 @@
 
 mod grants;
 mod inquiry;
+mod lifts;
 mod members;
 mod pinned;
 mod rows;
@@ -93,6 +94,7 @@ pub(super) fn follow_tuples(
     if judge.has_met_older {
         judge.older_models(ops, &settled);
     }
+    Judge::new([before, state], STEPS, receipt).lifts(claims);
     let mut judge = Judge::new([before, state], FEW_STEPS, receipt);
     settle(&mut judge, ops, claims.iter_mut().filter(|it| !it.restricts));
     if !state.stores.by_id.is_empty() {

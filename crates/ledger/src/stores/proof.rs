@@ -150,7 +150,12 @@ impl Recorder for Prover {
 impl Prover {
     /// Whether a suspension or an exclusion denied the check.
     pub(crate) fn is_barred(&self) -> bool {
-        self.suspended.is_some() || self.reason().is_some_and(|it| it.exclusion.is_some())
+        self.suspended.is_some() || self.is_excluded()
+    }
+
+    /// Whether a block denied the check.
+    pub(crate) fn is_excluded(&self) -> bool {
+        self.reason().is_some_and(|it| it.exclusion.is_some())
     }
 
     /// The reason for the answer to `question`, unless that is a suspension.

@@ -107,6 +107,26 @@ impl Plan {
         found.into_iter().filter(|it| it.1).map(|it| self.definitions[it.0].name.as_str()).collect()
     }
 
+    /// The places of the labels whose tuples can lift a block: a relation subtracts one that subtracts
+    /// them, on any object.
+    pub fn lifting(&self) -> BTreeSet<usize> {
+        let mut labels = BTreeSet::new();
+        let mut seen = BTreeSet::new();
+        let mut unvisited = Vec::from_iter((0..self.definitions.len()).map(|place| (place, 0)));
+        while let Some((place, above)) = unvisited.pop() {
+            if !seen.insert((place, above)) {
+                continue;
+            }
+            for (step, negated) in signed(&self.definitions[place].steps) {
+                let References { label, target } = references(step);
+                let exclusions = (above + u8::from(negated)).min(2);
+                labels.extend(label.filter(|_| exclusions == 2));
+                unvisited.extend(target.map(|it| (it, exclusions)));
+            }
+        }
+        labels
+    }
+
     /// For each definition, those that refer to it.
     pub(super) fn read_by(&self) -> Vec<Vec<usize>> {
         let mut read_by = vec![Vec::new(); self.definitions.len()];

@@ -8,10 +8,10 @@ use serde_json::json;
 
 use super::Scene;
 use crate::coverage::Seen;
-use crate::model::{Label, Rule};
+use crate::model::{Key, Label, Rule};
 use crate::names::{Entity, Link, Relation, StoreName, Tuple, Type, User};
 use crate::step::{Change, NewTuple, Request};
-use crate::world::{Check, Context, Truth, Venue, World};
+use crate::world::{Check, Context, Truth, Venue, World, bound_tuple};
 
 impl Scene<'_> {
     pub(super) fn verdict(&mut self, changes: &[Change], receipt: &Receipt) -> Result<()> {
@@ -25,6 +25,10 @@ impl Scene<'_> {
             let misses = self.takes_from_stranger(change, receipt.changed == 0);
             ensure!(!(is_verified && misses), "`{change}` is verified, and names nobody");
         }
+        if let Some(check) = self.gained_past_block(changes) {
+            ensure!(!is_verified, "it is verified, and has lifted the block on {check}");
+        }
+        self.sessions(changes)?;
         if let Some(check) = self.left_by_pinning(changes) {
             ensure!(!is_verified, "it is verified, and {check} is still allowed");
         }
@@ -74,6 +78,52 @@ impl Scene<'_> {
         gained.find(|&it| {
             it.subject().entity.kind() == Type::User && !it.is_pinned() && was_excluded(it)
         })
+    }
+
+    /// A person's check that a lone `join` or tuple has allowed, and that subtracts one which it has denied.
+    fn gained_past_block(&self, changes: &[Change]) -> Option<Check> {
+        let [Change::Join(_) | Change::WriteTuple(_)] = changes else { return None };
+        self.lost().find_map(|lost| {
+            let Check::Tuple(venue, block) = lost else { return None };
+            (is_of_person(lost) && !lost.is_pinned()).then_some(())?;
+            let readers = self.after.world.model(venue)?.readers(Key::of(block));
+            let subtracting = readers.into_iter().filter(|it| it.is_subtracted);
+            let mut checks = subtracting
+                .map(|it| Check::Tuple(venue, Tuple { relation: it.key.relation, ..block }));
+            checks.find(|&check| self.gained().any(|it| it == check))
+        })
+    }
+
+    /// A request answers for the stuck and the unheard sessions of whoever has lost access by it (L7).
+    fn sessions(&self, changes: &[Change]) -> Result<()> {
+        // A tuple with a condition counts as a grant, whatever it replaces.
+        if changes.iter().any(|it| matches!(it, Change::WriteTuple(new) if new.condition.is_some()))
+        {
+            return Ok(());
+        }
+        let request =
+            self.product.encode(&Request { changes: changes.to_vec(), is_guarded: false });
+        let ops = inforce_ledger::Request::new(&request, "root").changes;
+        let now_ms = self.after.world.now_ms;
+        let are_at_stake = self.product.pin.may_end_sessions(&ops, now_ms);
+        let losers = self.product.pin.losers(&ops, now_ms);
+        let alters_rules = changes.iter().any(|it| {
+            matches!(
+                it,
+                Change::DefineRole { .. }
+                    | Change::DeleteStore(_)
+                    | Change::WriteModel(..)
+                    | Change::RetireModel(_)
+                    | Change::BindGroups { .. }
+            )
+        });
+        for check in self.lost().filter(|&it| is_of_person(it)) {
+            ensure!(are_at_stake, "it has taken {check}, and no session is at stake");
+            let person = check.subject().entity.plain().as_str().to_lowercase();
+            let is_counted = alters_rules || losers.as_ref().is_none_or(|it| it.contains(&person));
+            ensure!(is_counted, "it has taken {check}, and counts only the sessions of {losers:?}");
+        }
+        Ok(())
     }
 
     /// Whether something true of this world justifies that the `nth` change is `unverified`.
@@ -193,6 +243,11 @@ impl Scene<'_> {
             Change::UnsetParent(link) => has_typed_name(link, &world.parents),
             Change::Leave(link) => has_typed_name(link, &world.memberships) || in_any_store(),
             Change::Revoke(_) | Change::RevokeAll(_) => in_any_store(),
+            Change::Join(link) => bound_tuple(link).is_some_and(|tuple| {
+                let mut stores =
+                    world.stores.iter().filter(|it| it.1.is_bound && it.1.can_deny(tuple));
+                stores.any(|it| self.is_opaque(*it.0, None))
+            }),
             Change::WriteTuple(new)
                 if new.lifetime.end(world.now_ms).is_some_and(|end| end <= world.now_ms)
                     && world.stores[&new.store].can_deny(new.tuple) =>
@@ -251,4 +306,8 @@ impl Scene<'_> {
         }
         Ok(())
     }
+}
+
+fn is_of_person(check: Check) -> bool {
+    check.subject().entity.kind() == Type::User
 }

@@ -13,6 +13,7 @@ use super::pinned::Effect;
 use super::ways::Ways;
 use super::{Checked, Judge, Unchecked, check, relation_of, unchecked_if};
 use crate::reads::from_user;
+use crate::receipt::barriers::NAMING;
 use crate::receipt::overlay::Overlay;
 use crate::receipt::spellings::MAX_CASES;
 use crate::stores::proof::spelling;
@@ -23,9 +24,6 @@ use crate::stores::{Label, Model, Store};
 const FOLLOWED_AT_FIRST: usize = 2;
 const READS_PER_FOLLOWED: usize = 128;
 const GROWTH: usize = 8;
-
-/// The relations that lead from a tuple's user to its object.
-pub(super) const NAMING: [Relation; 2] = [Relation::Objects, Relation::Shares];
 
 /// The reads for telling whether a removal that could not be checked can have lifted a block.
 const BLOCK_STEPS: usize = 1_000;
@@ -233,30 +231,13 @@ impl Judge<'_> {
         own.can_deny && has_any() && self.leads_to(store, tuple, |label| label.may_block_rows)
     }
 
-    /// Whether tuples that can deny lead from `tuple` to one whose label `is_wanted`.
+    /// Whether tuples that can deny led from `tuple` to one whose label `is_wanted`.
     fn leads_to(&self, store: &Store, tuple: Edge, is_wanted: fn(&Label) -> bool) -> bool {
         let stores = self.state.stores;
         let before = Overlay::new(self.state.before, Some(self.state.reverse()), stores);
         before.allow_steps(BLOCK_STEPS);
         self.state.glance(16 * BLOCK_STEPS);
-        let own = stores.label_in(store, tuple.to);
-        let can_deny = |label: &Id| {
-            let marks = stores.label_in(store, *label);
-            marks.can_deny && marks.store == own.store
-        };
-        let mut seen = HashSet::default();
-        let mut unvisited = Vec::from_iter(own.can_deny.then(|| from_user(tuple)));
-        while let Some(Edge { to: label, action: object, .. }) = unvisited.pop() {
-            if is_wanted(stores.label_in(store, label)) {
-                return true;
-            }
-            if seen.insert(object) {
-                unvisited.extend(
-                    NAMING.into_iter().flat_map(|it| before.tuples_if(it, object, can_deny)),
-                );
-            }
-        }
-        before.is_exhausted()
+        before.leads_to(store, tuple, is_wanted)
     }
 
     /// A link counts for each person who has `target` on its user. Returns whether that left doubt.

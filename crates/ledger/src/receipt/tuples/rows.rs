@@ -12,8 +12,9 @@ use inforce_index::relate;
 use inforce_index::{Edge, Id, Space};
 use inforce_model::{Leaf, Object, Readers, Tuple, WILDCARD};
 
-use super::inquiry::{Inquiry, NAMING, Progress};
+use super::inquiry::{Inquiry, Progress};
 use super::{Judge, Unchecked, relation_of, unchecked_if};
+use crate::receipt::barriers::NAMING;
 use crate::stores::proof::spelling;
 use crate::stores::{Label, Model, Store, supply, walk};
 use crate::{Op, also_covered};
@@ -27,7 +28,7 @@ pub(super) struct Leaves {
 }
 
 impl Leaves {
-    fn via(&self, definition: Option<usize>) -> impl Iterator<Item = Leaf> {
+    pub(super) fn via(&self, definition: Option<usize>) -> impl Iterator<Item = Leaf> {
         self.by_via.get(&definition).into_iter().flatten().copied()
     }
 }

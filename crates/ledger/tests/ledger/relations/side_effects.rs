@@ -1,7 +1,8 @@
 //! Receipts of requests that mean to keep somebody out, and may do the opposite.
 
 use inforce_api::WriteVerdict::{self, AccessRemains, Unverified, Verified};
-use inforce_api::time;
+use inforce_api::{WriteRequest, time};
+use inforce_ledger::Request;
 use serde_json::{Value, json};
 
 use super::naive::Model;
@@ -99,8 +100,7 @@ fn a_block_whose_time_has_passed_is_unverified() {
     }
 }
 
-#[test]
-fn a_new_condition_on_a_tuple_that_can_deny_is_unverified() {
+fn model_with_shifts() -> Value {
     let mut model = Model::parse(&CLINIC).json();
     let types = model["type_definitions"].as_array_mut().unwrap();
     let team = types.iter_mut().find(|it| it["type"] == "team").unwrap();
@@ -111,10 +111,149 @@ fn a_new_condition_on_a_tuple_that_can_deny_is_unverified() {
     let parameters = json!({"shift": {"type_name": "TYPE_NAME_BOOL"}});
     model["conditions"] =
         json!({"on": {"name": "on", "expression": "shift", "parameters": parameters}});
+    model
+}
+
+#[test]
+fn a_new_condition_on_a_tuple_that_can_deny_is_unverified() {
+    let model = model_with_shifts();
     let mut node = clinic(&model, &["user:ana listed team:1", "team:1#member blocked chart:1"]);
     for (user, verdict) in [("ana", Unverified), ("ana", Verified), ("bo", Verified)] {
         let mut write = change("write_tuple", &format!("user:{user} listed team:1"));
         write["condition"] = json!({"name": "on"});
         assert_eq!(node.receipt(json!([write])).verdict(), verdict, "{user}");
     }
+}
+
+/// A bound store in which the locums are banned from a team, which is blocked from the chart.
+fn clinic_with_groups(tuples: &[&str]) -> Node {
+    let groups = [
+        "group#member: [user,group#member]",
+        "crew#member: [user]",
+        "team#banned: [user,group#member,crew#member]",
+        "chart#treats: [user,group#member,team#member]",
+        "chart#blocked: [user,team#member,group#member]",
+    ];
+    let bans = [
+        "group:locums#member banned team:1",
+        "crew:1#member banned team:1",
+        "team:1#member blocked chart:1",
+    ];
+    let model = Model::parse(&[&CLINIC[..], &groups].concat()).json();
+    let mut node = clinic(&model, &[&bans, tuples].concat());
+    node.send(json!([{"op": "bind_groups", "store": "s", "relation": "member"}])).unwrap();
+    node.settle();
+    node
+}
+
+fn join(subject: &str, group: &str) -> Value {
+    json!({"op": "join", "subject": subject, "group": group})
+}
+
+#[test]
+fn joining_what_is_banned_from_a_blocked_team_is_unverified() {
+    for request in [
+        join("ana", "group/locums"),
+        join("ana", "group/agency"),
+        join("group/night", "group/locums"),
+        change("write_tuple", "user:ana member crew:1"),
+    ] {
+        for treats in ["user:ana treats chart:1", "group:night#member treats chart:1"] {
+            let mut node = clinic_with_groups(&[treats, "user:ana listed team:1"]);
+            node.send(json!([join("ana", "group/night"), join("group/agency", "group/locums")]))
+                .unwrap();
+            assert_eq!(node.check("user:ana reader chart:1"), Ok(false));
+            assert_eq!(outcome(&mut node, request.clone()), (Unverified, true), "{request}");
+            assert_eq!(outcome(&mut node, request.clone()), (Verified, true), "{request} again");
+        }
+    }
+}
+
+#[test]
+fn a_join_that_gives_access_is_verified_unless_it_also_lifts_a_block() {
+    let treats = "group:locums#member treats chart:1";
+    let cases: [(&[&str], _); 4] = [
+        (&[treats], (Verified, true)),
+        (&[treats, "user:ana listed team:1"], (Unverified, true)),
+        (&["user:ana listed team:1"], (Verified, false)),
+        (&["user:ana owner chart:1", "group:locums#member blocked chart:1"], (Verified, true)),
+    ];
+    for (tuples, expected) in cases {
+        let mut node = clinic_with_groups(tuples);
+        assert_eq!(outcome(&mut node, join("ana", "group/locums")), expected, "{tuples:?}");
+    }
+}
+
+#[test]
+fn many_joins_of_a_widely_blocked_group_are_verified() {
+    let mut node = clinic_with_groups(&[]);
+    node.write((0..2_000).map(|it| format!("group:agency#member blocked chart:{it}"))).unwrap();
+    let joins = (0..5_000).map(|it| join(&format!("user-{it}"), "group/agency"));
+    assert_eq!(node.receipt(joins.collect()).verdict(), Verified);
+}
+
+#[test]
+fn a_join_that_may_lift_a_block_on_rows_is_unverified() {
+    let mut node = clinic_with_groups(&["user:ana listed team:1"]);
+    node.send(json!([change("delete_tuple", "team:1#member blocked chart:1")])).unwrap();
+    node.send(json!([{"op": "supply", "store": "s", "relation": "chart#blocked"}])).unwrap();
+    for (group, verdict) in [("group/night", Verified), ("group/locums", Unverified)] {
+        assert_eq!(node.receipt(json!([join("ana", group)])).verdict(), verdict, "{group}");
+    }
+}
+
+#[test]
+fn whatever_leads_to_a_suspension_or_a_block_answers_for_open_sessions() {
+    let of_store = |op, relation| json!({"op": op, "store": "s", "relation": relation});
+    let cases: [(_, _, Option<&[&str]>); 12] = [
+        (join("bo", "leavers"), true, Some(&["bo"])),
+        (join("bo", "temps"), true, Some(&["bo"])),
+        (join("group/night", "temps"), true, None),
+        (join("bo", "group/agency"), true, Some(&["bo"])),
+        (join("bo", "group/night"), false, Some(&[])),
+        (change("write_tuple", "user:bo listed team:1"), true, Some(&["bo"])),
+        (change("write_tuple", "user:bo listed team:2"), false, Some(&[])),
+        (of_store("bind_groups", "member"), true, Some(&[])),
+        (of_store("supply", "chart#ward"), true, Some(&[])),
+        (json!({"op": "add_people", "users": ["Bo"]}), true, Some(&[])),
+        (json!({"op": "create_store", "name": "s", "allow_same_name": true}), true, Some(&[])),
+        (json!({"op": "create_store", "name": "t"}), false, Some(&[])),
+    ];
+    for (change, are_at_stake, losers) in cases {
+        let mut node = clinic_with_groups(&["group:agency#member blocked chart:1"]);
+        node.send(json!([join("temps", "leavers"), {"op": "suspend", "subject": "leavers"}]))
+            .unwrap();
+        node.send(json!([change])).unwrap();
+        let request = WriteRequest::new(serde_json::from_value(json!([change])).unwrap());
+        let ops = Request::new(&request, "root").changes;
+        let pin = node.ledger.pin();
+        assert_eq!(pin.may_end_sessions(&ops, 0), are_at_stake, "{change}");
+        assert_eq!(json!(pin.losers(&ops, 0)), json!(losers), "{change}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it would be verified for a caller without `read`")]
+fn known_issue_a_join_that_lifts_a_block_is_verified_without_a_receipt() {
+    let mut node = clinic_with_groups(&["user:ana treats chart:1", "user:ana listed team:1"]);
+    let request = join("ana", "group/locums");
+    assert_eq!(outcome(&mut node, request.clone()), (Unverified, true));
+    let change: inforce_api::Change = serde_json::from_value(request).unwrap();
+    assert!(change.may_restrict(time(0)), "it would be verified for a caller without `read`");
+}
+
+#[test]
+#[should_panic(expected = "an unheard server would not spoil the verdict")]
+fn known_issue_a_new_condition_puts_no_session_at_stake() {
+    let mut node =
+        clinic(&model_with_shifts(), &["user:ana listed team:1", "team:1#member treats chart:1"]);
+    let mut write = change("write_tuple", "user:ana listed team:1");
+    write["condition"] = json!({"name": "on", "context": {"shift": false}});
+    assert_eq!(node.check("user:ana reader chart:1"), Ok(true));
+    node.send(json!([write])).unwrap();
+    assert_eq!(node.check("user:ana reader chart:1"), Ok(false));
+    let request = WriteRequest::new(serde_json::from_value(json!([write])).unwrap());
+    let are_at_stake =
+        node.ledger.pin().may_end_sessions(&Request::new(&request, "root").changes, 0);
+    assert!(are_at_stake, "an unheard server would not spoil the verdict");
 }
