@@ -31,6 +31,7 @@ mod write;
 
 pub use audit::upload_segments;
 pub use founding::{Plan, histories_to_replace, init, restore};
+pub use inforce_scim::is_repeated_apart;
 pub use inforce_state::FoundingKind;
 pub use lifted::{id_of_repeat, is_naming, is_providers, is_repeat};
 pub use node::{Config, Node, StartError};

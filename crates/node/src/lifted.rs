@@ -67,7 +67,24 @@ pub fn is_providers(entry: &AuditEntry) -> bool {
 
 /// Whether `entry` repeats a request that a restore has left out.
 pub fn is_repeat(entry: &AuditEntry) -> bool {
-    entry.actor.as_str() == ROOT_ACTOR && entry.id.as_ref().is_some_and(|it| it.starts_with(REPEAT))
+    entry.actor.as_str() == ROOT_ACTOR && entry.id.as_ref().is_some_and(is_id_of_repeat)
+}
+
+pub(crate) fn is_id_of_repeat(id: &RequestId) -> bool {
+    id.starts_with(REPEAT)
+}
+
+/// Whether `entry`, which is of a hold, has locked `subject` out, and is no repeat.
+pub(crate) fn is_own_lockout(entry: &AuditEntry, subject: &Name) -> bool {
+    entry.outcome == AuditOutcome::Applied
+        && !is_repeat(entry)
+        && entry.changes.iter().filter_map(locked).any(|it| it.1 == subject_of(subject))
+}
+
+/// The `changes`, as `inforce apply` reads them.
+pub(crate) fn lines_of(changes: &[Change]) -> String {
+    let lines = changes.iter().map(|it| serde_json::to_string(it).expect("a change suits JSON"));
+    Vec::from_iter(lines).join("\n")
 }
 
 /// Whether `change` only tells a held cluster's directory whose request it is in.
@@ -81,13 +98,12 @@ pub(crate) fn admit_release(lifted: &[Change]) -> Result<(), Problem> {
         return Ok(());
     }
     let named = &lifted[..lifted.len().min(MAX_NAMED)];
-    let lines = named.iter().map(|it| serde_json::to_string(it).expect("a change suits JSON"));
     let why = format!(
         "later changes have undone {} of the lock-outs that this cluster took while it was held. \
          Give these to `inforce apply -`, and release again. If somebody is meant to be back, let \
          them in after the release:\n{}",
         lifted.len(),
-        Vec::from_iter(lines).join("\n")
+        lines_of(named)
     );
     Err(Problem::new(ProblemKind::Conflict, why))
 }

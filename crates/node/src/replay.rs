@@ -102,6 +102,11 @@ impl Replay {
         self.state.mode.held
     }
 
+    /// Whether an identity provider has users or groups by this position.
+    pub fn has_provider(&self) -> bool {
+        self.state.directory.has_provider()
+    }
+
     /// Applies the entry at the next position, exactly as the nodes did. Only after
     /// [lost entries](Self::pass_lost) can that fail to repeat its request, and then it returns false.
     pub fn apply(&mut self, entry: &Committed) -> io::Result<bool> {

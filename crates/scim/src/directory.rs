@@ -6,6 +6,7 @@ mod aspects;
 mod cost;
 mod follow;
 mod left_out;
+mod mismatch;
 mod omission;
 mod people;
 mod provision;
@@ -25,6 +26,7 @@ use self::administrators::Stated;
 pub use self::amendments::Amendment;
 pub(crate) use self::aspects::Aspect;
 pub use self::left_out::LeftOut;
+pub use self::mismatch::{Mismatch, is_repeated_apart};
 pub use self::omission::{Naming, Omission};
 pub use self::provision::{MAX_UNLISTED, Provisioned};
 use crate::removals::LastRemovals;
@@ -138,6 +140,11 @@ impl Directory {
     /// since any revocation may be the last that mentions it.
     pub fn reserved_bytes(&self, ignores_case: bool) -> u64 {
         self.reserved_bytes + if ignores_case { self.folded_bytes } else { 0 }
+    }
+
+    /// Whether a provider has any user or group here, or has deleted a user.
+    pub fn has_provider(&self) -> bool {
+        self.is_in_use() || !self.all(Kind::Group).is_empty()
     }
 
     /// The subject of the user or the group that has this id.

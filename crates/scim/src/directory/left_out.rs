@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use inforce_api::{DEACTIVATED, Name, TypedId};
+use inforce_api::{Change, DEACTIVATED, Name, Timestamp, TypedId};
 use inforce_ledger::{Ledger, Op};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::omission::Named;
-use super::{Aspect, Directory, Naming, Omission, Provisioned, Record, active_text};
+use super::{Aspect, Directory, Mismatch, Naming, Omission, Provisioned, Record, active_text};
 use crate::access::{Access, Staff};
 use crate::{Error, Id, Kind, Operation};
 
@@ -86,19 +86,41 @@ impl Directory {
         self.left_out.0.get(&id).filter(|it| !it.is_settled)
     }
 
-    /// Creates or renames a resource, if root's `changes` repeat the request that did so. Whoever has
-    /// the name gives way, since checks come under the names that the provider has given.
-    pub(super) fn follow_naming(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
-        let Some(Naming { id, name }) = changes.iter().rev().find_map(Naming::of) else { return };
-        let Some((later, name)) = self.unsettled(id).cloned().zip(Name::new(name).ok()) else {
-            return;
-        };
+    /// The resource that root's `changes` create or rename, and its new name.
+    fn naming_in(&self, changes: &[Op<'_>], ledger: &Ledger) -> Option<(Id, Later, Name)> {
+        let Naming { id, name } = changes.iter().rev().find_map(Naming::of)?;
+        let later = self.unsettled(id)?;
+        let name = Name::new(name).ok()?;
         let is_vacated = |old: &Name| {
             changes.iter().any(|it| matches!(*it, Op::RevokeAll { subject } if *subject == **old))
         };
-        if !self.subject(id).is_none_or(is_vacated) || !later.may_have(id.kind, &name, ledger) {
-            return;
-        }
+        (self.subject(id).is_none_or(is_vacated) && later.may_have(id.kind, &name, ledger))
+            .then(|| (id, later.clone(), name))
+    }
+
+    /// How root's `changes`, if they repeat a rename, differ from those that it needs `now`.
+    pub fn mismatch_of_rename(
+        &self,
+        changes: &[Change],
+        ledger: &Ledger,
+        staff: Staff<'_>,
+        now: Timestamp,
+    ) -> Option<Mismatch> {
+        let (id, later, new) =
+            self.naming_in(&Vec::from_iter(changes.iter().map(Op::from)), ledger)?;
+        let names = [self.subject(id).filter(|it| **it != new)?, &new];
+        let mut renamed = self.clone();
+        renamed.take(id);
+        renamed.insert(id, later.record_called(id.kind, new.clone()));
+        let mut access = Access::new(ledger, staff, true);
+        renamed.rename(id.kind, names, false, &mut access).ok()?;
+        Mismatch::between(names, changes, &access.finish(), now)
+    }
+
+    /// Creates or renames a resource, if root's `changes` repeat the request that did so. Whoever has
+    /// the name gives way, since checks come under the names that the provider has given.
+    pub(super) fn follow_naming(&mut self, changes: &[Op<'_>], ledger: &Ledger) {
+        let Some((id, later, name)) = self.naming_in(changes, ledger) else { return };
         self.take(id);
         let holders = Vec::from_iter(self.named(id.kind, &name).map(|it| it.0));
         holders.iter().for_each(|&it| self.forget(it, ledger));

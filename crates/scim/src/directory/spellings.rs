@@ -274,7 +274,7 @@ impl Directory {
                 users.all(|it| ledger.is_person(&it) || self.is_one_person(&it, self, ledger));
             return (!are_people).then_some(Objection { hazard: Hazard::NotOnePerson, change: 0 });
         }
-        if !self.is_in_use() && self.all(Kind::Group).is_empty() {
+        if !self.has_provider() {
             return None;
         }
         let at = |hazard, change: Option<usize>| Some(Objection { hazard, change: change? as u32 });

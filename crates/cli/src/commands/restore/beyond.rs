@@ -79,6 +79,20 @@ pub(super) fn read_on(
 }
 
 impl Reach {
+    /// All that follows what is `lost`. Nothing shows whom a provider has renamed there, and later
+    /// requests then reach the wrong name without being refused.
+    pub(super) fn in_doubt_after(&self, lost: &Missing) -> Option<Missing> {
+        let why = "these miss any user or group that the identity provider renamed in what is lost, \
+            so repeat the revocations and lock-outs of those under both names";
+        (lost.last < self.position).then(|| Missing {
+            first: lost.last.next(),
+            last: self.position,
+            since: lost.until.unwrap_or(lost.since),
+            until: Some(self.time),
+            why: why.to_owned(),
+        })
+    }
+
     fn missing_upto(&self, last: Position, why: String) -> Missing {
         Missing { first: self.position.next(), last, since: self.time, until: None, why }
     }

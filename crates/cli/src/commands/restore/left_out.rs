@@ -49,6 +49,9 @@ impl LeftOut {
             Ok(end) => Some(end.to_string()),
             Err(error) => Some(format!("{error:#}")),
         };
+        if state.has_provider() {
+            missing.extend(missing.first().and_then(|it| reach.in_doubt_after(it)));
+        }
 
         let mut out = BufWriter::new(AtomicFile::create(file)?);
         let mut others = Vec::new();
@@ -98,15 +101,9 @@ fn write_changes(
     end: &str,
     out: &mut impl Write,
 ) -> io::Result<Option<AuditEntry>> {
-    // Only the provider may change memberships and their tombstones in one request. No server answers
-    // between the two parts, since the cluster is held.
+    // No server answers between the two parts, since the cluster is held.
     let is_providers = inforce_node::is_providers(&entry);
-    let comes_last = |change: &&Change| match change {
-        Change::WriteTuple { object, .. } | Change::DeleteTuple { object, .. } => {
-            is_providers && object.starts_with("group:")
-        }
-        _ => false,
-    };
+    let comes_last = |it: &&Change| is_providers && inforce_node::is_repeated_apart(it);
     let (last, first): (Vec<_>, Vec<_>) = entry.changes.iter().partition(comes_last);
     for request in [first, last].iter().filter(|it| !it.is_empty()) {
         for change in request {
