@@ -64,6 +64,11 @@ impl Replay {
         &self.state.head.history
     }
 
+    /// See [`State::last_stamp_ms`].
+    pub fn last_stamp_ms(&self) -> u64 {
+        self.state.last_stamp_ms()
+    }
+
     /// See [`State::unsettled_source`].
     pub fn unsettled_source(&self) -> Option<Source> {
         self.state.unsettled_source()

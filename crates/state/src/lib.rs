@@ -216,6 +216,11 @@ impl State {
         }
     }
 
+    /// The leader's time on the last command, in Unix milliseconds. It is 0 in a snapshot of 0.1 or 0.2.
+    pub fn last_stamp_ms(&self) -> u64 {
+        self.latest.unix_ms
+    }
+
     /// A cheap copy of what rights depend on.
     pub fn applied_rights(&self) -> AppliedRights {
         AppliedRights {

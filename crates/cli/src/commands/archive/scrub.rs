@@ -36,7 +36,7 @@ pub(super) struct Scrubber<'a> {
 
 impl Scrubber<'_> {
     pub(super) async fn run(mut self) -> Result<Infallible> {
-        // A wrong date may keep a bad backup the newest, and it must cost only one more.
+        // A wrong date may keep a useless backup the newest, and it must cost only one more.
         let mut superseded: Option<PathBuf> = None;
         let mut needed: Option<Position> = None;
         let mut completed: Option<Position> = None;
@@ -45,19 +45,16 @@ impl Scrubber<'_> {
             let Some(end) = *self.end.borrow() else { continue };
             let began = Instant::now();
             let newest = newest_backup(self.dir).map(|it| it.1);
+            let newest = newest.filter(|it| Some(it) != superseded.as_ref());
             let mut checked: Result<()> = Ok(());
-            let mut bad_backup: Option<PathBuf> = None;
-            if let Some(file) = newest.filter(|it| Some(it) != superseded.as_ref()) {
+            if let Some(file) = &newest {
                 let read = file.clone();
                 match spawn_blocking(move || check_backup(&read, end)).await? {
                     // Only the entries around a backup can show whose it is.
                     Ok(position) if position > end.mark.position && needed.is_some() => {}
                     Ok(position) => needed = Some(position),
-                    Err(error) if File::open(&file).is_err() => tracing::error!("{error:#}"),
-                    Err(error) => {
-                        checked = Err(error);
-                        bad_backup = Some(file);
-                    }
+                    Err(error) if File::open(file).is_err() => tracing::error!("{error:#}"),
+                    Err(error) => checked = Err(error),
                 }
             }
             let from = *needed.get_or_insert(end.mark.position);
@@ -70,7 +67,7 @@ impl Scrubber<'_> {
                 match take_backup(self.client, self.dir, self.output).await {
                     Ok(backup) => {
                         needed = Some(backup.position());
-                        superseded = bad_backup.or(superseded);
+                        superseded = newest.or(superseded);
                     }
                     Err(error) => tracing::error!("no backup bridges the damage yet: {error:#}"),
                 }
