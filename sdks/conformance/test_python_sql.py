@@ -571,6 +571,19 @@ def test_sqlalchemy_refuses_many_values_that_are_the_same_for_every_row(engine, 
     assert expected and select(sa.select(highest.correlate(Chart).subquery().c.team)) == expected
 
 
+def test_sqlalchemy_takes_many_values_from_a_function_of_the_row(engine):
+    store = store_of(["team"], [("user:a", "reads", "team:1")])
+    plan = store.plan("user:a", "can_read", "chart", columns={"team": COLUMNS["team"]})
+    if engine.name == "sqlite":
+        each = sa.func.json_each(sa.func.json_array(Chart.id))
+        value = each.table_valued(sa.column("value", sa.Integer)).c.value
+    else:
+        array = sa.func.array_fill(Chart.id, sa.text("ARRAY[1]"))
+        value = sa.func.unnest(array, type_=sa.Integer).column_valued()
+    visible = plan.sqlalchemy(id=Chart.id, team=sa.select(value))
+    assert ids(engine, sa.select(Chart.id).where(visible)) == [1]
+
+
 class Paged(Base):
     __table__ = Chart.__table__
     peers = orm.relationship(

@@ -116,9 +116,12 @@ def _compile_tied(tied: _Tied, compiler: SQLCompiler, **options: Any) -> str:
     [exists] = tied.clauses
 
     def text_within(stack: list[Any]) -> str:
-        trial = type(compiler)(compiler.dialect, None)
+        trial: Any = type(compiler)(compiler.dialect, None)
         trial.stack = stack
-        return trial.process(exists, **options)
+        outer = stack[-1]["correlate_froms"]
+        # A function in FROM, such as json_each, reads the query's row without being correlated.
+        trial.visit_table_valued_alias = lambda it, **_: str(outer & set(it.element._from_objects))
+        return str(trial.process(exists, **options))
 
     empty = [{**it, "correlate_froms": set(), "asfrom_froms": set()} for it in compiler.stack]
     if empty and text_within(empty) == text_within(list(compiler.stack)):
