@@ -5,10 +5,10 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 17 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 435 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 15 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 444 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
-| no bug | 2 | The behaviour is right, for the reason given. |
+| no bug | 4 | The behaviour is right, for the reason given. |
 
 Other pages say [what the fixes cost](costs.md), [which existing tests changed with them](#changed-tests), and [which bugs were found before](../runs/bugs-found.md). What cannot be fixed is among [the limits](../../docs/limits.md).
 
@@ -223,7 +223,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [An import marked a kind of tuple as able to deny, though none of its models subtracted it](import_marks_a_retired_block.md) | mended |
 | [A node that restarted logged `the glass was broken` again for each access that it replayed](restart_reports_broken_glass_again.md) | mended earlier |
 | [An export came in a content type that the API's description did not list](export_type_is_undocumented.md) | mended |
-| [After a restore, a skip or a forced excuse, a retry gets another token](retry_gets_the_new_historys_token.md) | no bug. The first token is refused in the new history, and the new one names the same request. |
+| [After a restore, a skip or a forced excuse, a retry gets another token](retry_gets_the_new_historys_token.md) | no bug |
 | [A costly SCIM request was refused although its deactivation had applied](refused_after_its_deactivation.md) | mended |
 | [An enrolment that failed could give the wrong reason](enrolment_hides_its_reason.md) | mended |
 | [A learner with a disk from before a restore blamed the voters' disks](learner_blames_the_voters.md) | mended |
@@ -308,7 +308,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A revoked certificate works at a member that has not heard of the revocation](revocation_is_unheard.md) | **open** |
 | [A model's rollback waited for large requests of plain grants](rollback_waits_for_unrelated_stages.md) | **open** |
 | [After a skip, a renamed user was no person](skip_forgets_a_person.md) | mended |
-| [A skip moved a request to its retry](skip_moves_a_request_to_its_retry.md) | mended |
+| [A skip moved a request to its retry](skip_moves_a_request_to_its_retry.md) | **open** |
 | [A stale fact makes a renamed user's old name somebody's again](stale_fact_revives_an_old_name.md) | mended |
 | [After an undo, the provider could not lock out a user whom it had renamed and renamed back](undo_forgets_a_user_renamed_back.md) | mended |
 | [After an undo, the provider cannot read a new user whom no fact mentions](undo_hides_an_unmentioned_user.md) | mended |
@@ -319,19 +319,19 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [The release carries a lock-out across a rename only from the name in the restored state](undo_renames_past_a_suspension.md) | mended |
 | [Any writer can fill the nodes' disks](writer_fills_the_disks.md) | mended |
 | [Cerbos's form lost a block on an integer if its table gave no type](cerbos_table_without_type_loses_block.md) | mended |
-| [A clean stop of an agent that lately had holds makes removals unverified for 2 s](clean_stop_spoils_verdicts.md) | **open** |
+| [A clean stop of an agent that lately had holds makes removals unverified for 2 s](clean_stop_spoils_verdicts.md) | mended |
 | [Go altered a context, Node dropped an option, and the console hid a character](clients_alter_or_drop_input.md) | mended |
 | [The console's CSV named no store for an effect, and hid that some were left out](console_csv_drops_the_store.md) | mended |
 | [The console found nobody to suspend among a provider's users](console_finds_nobody_to_suspend.md) | mended |
 | [A stuck session on a server that stays cut off is in no receipt](cut_off_session_gets_a_clean_receipt.md) | **open** |
 | [Django listed a blocked row if a field with several values was not declared `many`](django_join_lists_blocked_row.md) | mended |
-| [After a minority's clocks were fast, `audit explain` denied access that somebody had](explanation_goes_by_a_fast_clock.md) | **open** |
+| [After a minority's clocks were fast, `audit explain` denied access that somebody had](explanation_goes_by_a_fast_clock.md) | mended |
 | [`audit verify` failed at a node that had been away](fetching_passes_for_tampering.md) | mended |
 | [An import took actions from a role](import_drops_a_roles_actions.md) | mended |
-| [A `join` that locks somebody out, or lifts her block, can be `verified` wrongly](join_is_not_judged_as_a_lock_out.md) | **open** |
+| [A `join` that locked somebody out, or lifted her block, was `verified` wrongly](join_is_not_judged_as_a_lock_out.md) | mended |
 | [A block on a new spelling of a deactivated user was refused](leavers_tuple_is_refused.md) | mended |
 | [A token under a new signing key got a 401 for up to 5 s](new_signing_key_is_called_false.md) | mended |
-| [One seed of the oracle fails a search of the trail after a skip](oracle_fails_a_search_after_a_skip.md) | **open** |
+| [One seed of the oracle failed a search of the trail after a skip](oracle_fails_a_search_after_a_skip.md) | no bug |
 | [ReadChanges went on past an unbinding without listing what the store had lost](read_changes_misses_an_unbinding.md) | mended |
 | [A receipt missed what a block did to a person's other spellings](receipt_misses_a_spelling_that_gets_in.md) | mended |
 | [The archiver went on from a newest backup that no restore could use](scrubber_trusts_the_newest_backup.md) | mended |
@@ -341,6 +341,14 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [Behind the example for nginx, an unknown relation got a 503](unknown_relation_looks_like_a_refusal.md) | mended |
 | [A write miscounts the caches while a relay fails](write_miscounts_caches.md) | **open** |
 | [Writes that lifted a block, or failed to make one, were verified](written_tuple_lifts_a_block.md) | mended |
+| [After damage to a rename's record, later revocations missed the user, and were not listed](damage_misdirects_later_revocations.md) | mended |
+| [Four bugs whose fixes are not merged](fixes_that_are_not_merged.md) | **open** |
+| [After a fork, a Python application's revoked session stayed open under a clean receipt](forked_python_loses_a_hold.md) | mended |
+| [Receipts and lists pass over a guest whose name has a `#`](guest_is_passed_over.md) | **open** |
+| [A list showed every chart if the subquery of a `many` column was tied to no row](many_values_are_tied_to_no_row.md) | mended |
+| [An undo kept the mistake for somebody whom the provider had since renamed](undo_keeps_the_mistake_after_a_rename.md) | **open** |
+| [`restore --until` took a backup that had the mistake](until_takes_a_backup_that_has_the_mistake.md) | mended |
+| [ListUsers' `user:*` covers a spelling that checks deny](wildcard_list_covers_a_blocked_spelling.md) | **open** |
 
 ## Crashes and hangs
 
@@ -467,7 +475,7 @@ A promise about time or recovery was broken.
 | [A server that was near only its feeder refused for seconds when that node froze](near_feeder_hides_distance.md) | mended |
 | [A near cache whose first replies were slow kept a long lease for 10 s](slow_start_passes_for_distance.md) | mended |
 | [A cache that could send but not receive could delay a write by 1.25 leases](deaf_cache_outlasts_a_lease.md) | mended |
-| [The lease that `status` showed was shorter than the one that a write waited for](lease_outlasts_its_renewal.md) | **open** |
+| [The lease that `status` showed was shorter than the one that a write waited for](lease_outlasts_its_renewal.md) | mended |
 | [A distant cache chose no feeder until it had missed a write](distant_cache_finds_no_feeder.md) | mended |
 | [A warning could send a cache to a node that it knew to be slow](warned_cache_turns_to_slow_node.md) | mended |
 | [A client with a short timeout kept asking a node that had been removed](client_stays_with_removed_node.md) | mended |
@@ -482,7 +490,7 @@ A promise about time or recovery was broken.
 | [A worker that had been paused left its neighbour alone for 4 times its own pause](paused_worker_shuns_neighbour.md) | mended |
 | [A long call was refused as overtaken during a sweep](heavy_call_is_overtaken.md) | mended |
 | [An audit segment on a bad sector was never fetched again](unreadable_segment_is_not_mended.md) | mended |
-| [After a mass expiry, a change to a model gets a 503 until the sweep is over](mass_expiry_delays_models.md) | no bug. The refusal is documented and retryable, changes nothing, and ends by itself. |
+| [After a mass expiry, a change to a model gets a 503 until the sweep is over](mass_expiry_delays_models.md) | no bug |
 | [A forced `init` that began as its nodes came up did not listen, and servers refused until a release](founding_does_not_listen.md) | mended |
 | [`status` and `doctor` call a healthy relay lagging](busy_relay_is_called_lagging.md) | mended |
 | [A distant site refuses checks when all its relays fall silent](distant_site_refuses_without_relays.md) | **open** |
@@ -494,7 +502,7 @@ A promise about time or recovery was broken.
 | [A worker that had been paused refused a check on a healthy server](paused-worker-refuses.md) | mended |
 | [A server that starts beside relays that cannot serve does not turn to the nodes](restarted_agent_shuns_the_nodes.md) | mended |
 | [A site that returns delays writes a second time](returning_site_delays_writes_again.md) | mended |
-| [A scoped relay that loads afresh makes its servers reload too](scoped_relay_reloads_its_servers.md) | **open** |
+| [A scoped relay that loads afresh makes its servers reload too](scoped_relay_reloads_its_servers.md) | mended |
 | [Nodes that are cut off from each other end every held session](split_nodes_end_every_hold.md) | mended |
 | [Two nodes of three could be drained at once](two_nodes_are_drained_at_once.md) | mended |
 | [Behind the example for nginx, a large upload got a 503 for ever](upload_looks_like_a_refusal.md) | mended |
@@ -515,7 +523,8 @@ A promise about time or recovery was broken.
 | [A node whose clock was behind issued enrolment tokens that had expired](slow_node_mints_expired_tokens.md) | mended |
 | [A migration that had caught up exited with 1 when it was stopped](stopped_migration_always_fails.md) | mended |
 | [One disk from a trial made every server refuse until root amended](trial_disk_stops_the_servers.md) | mended |
-| [A spare node with a rehearsal's disk makes servers refuse](spare_with_a_rehearsal_stops_the_servers.md) | **open** |
+| [A spare node with a "rehearsal's" disk makes servers refuse](spare_with_a_rehearsal_stops_the_servers.md) | no bug |
+| [A backup from the future made the archiver take a new one every 10 s](misdated_backup_sets_off_endless_backups.md) | mended |
 
 ## Changed tests
 

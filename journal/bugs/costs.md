@@ -221,6 +221,7 @@ That data has no provider's users, so a check of somebody with several spellings
 | A count among 400,000 rows in PostgreSQL took 174 to 253 ms, against 27 before, and 55 with `jit` off. | [filters](plan_misses_a_spelling.md) |
 | The trail's records have a new kind of fact, and may say how far the clocks disagreed. | [watches](trail_misses_other_spellings.md), [clocks](explanation_goes_by_a_fast_clock.md) |
 | A restore that meets damage holds two states in memory, unless `--left-out` is given. | [damage](damage_costs_the_rest_of_the_archive.md) |
-| A snapshot keeps the last 4,096 to 8,192 writes that ran out of fuel. | [skips](skip_moves_a_request_to_its_retry.md) |
+| A snapshot keeps up to 65,536 writes that ran out of fuel and have not applied. | [skips](skip_moves_a_request_to_its_retry.md) |
 | Each allocation adds to a counter of its thread. | [questions](model_diff_never_ends.md) |
 | A removal from the roster can wait 2 s longer for a node that has just started, and 5 minutes for a drained one. | [restarts](restart_passes_for_a_whole_trail.md), [drains](roster_change_counts_on_a_drained_node.md) |
+| Links have 2 more messages. | [clean stops](clean_stop_spoils_verdicts.md), [scoped relays](scoped_relay_reloads_its_servers.md) |

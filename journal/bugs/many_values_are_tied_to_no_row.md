@@ -11,3 +11,5 @@ State: mended.
 **Test.** `test_sqlalchemy_refuses_many_values_that_are_the_same_for_every_row` and its twin for Django, on SQLite and PostgreSQL. All 6 cases failed without the fix.
 
 **Cost.** A subquery that is tied only by raw SQL is refused too, since neither library can see that tie.
+
+**Review.** An independent tester found that the fix refused `json_each` and `unnest` of the row's own column. That is mended, with `test_sqlalchemy_takes_many_values_from_a_function_of_the_row`. A `union` of which only one branch is tied still passes, and lists wrongly.

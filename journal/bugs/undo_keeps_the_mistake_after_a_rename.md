@@ -19,3 +19,13 @@ State: open, in part.
 
 **What remains.** Tuples on a `group:` are repeated in a request of their own, and are not compared. The test is `known_issue_a_repeated_rename_keeps_a_mistaken_tuple_on_a_group`.
 Only renames are compared. The tester once saw that a member whom the provider removed gets no tombstone, if the mistake had deleted the group's block. `apply` warns of that, and it has no test.
+
+**Review.** An independent tester of this fix found 5 more cases, each twice. None has a fix or a test.
+
+| case | cause |
+| --- | --- |
+| If the mistake was the provider's reactivation of a leaver, she is allowed under her new name. | `mismatch_of_rename` leaves out the deactivation, which a real rename carries in `revise`. |
+| A suspension during the hold switches the check off, so the wrong grant is back after `resume`. | `vet_rename` passes any lock-out of the hold. |
+| The lines to delete and add are cut at 2 KiB, without notice. | They are an error's detail. |
+| A mistaken suspension or deactivation survives. | `apply` warns, and does not stop. |
+| After two renames, the middle name in another letter case gets past her block. | Not traced here. |

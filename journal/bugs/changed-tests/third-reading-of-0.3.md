@@ -56,3 +56,10 @@ A second reader, a model that wrote none of these changes, compared the existing
 ## After that reading
 
 No second reader has seen this. The helper that hangs two nodes' segments now waits until their logs have lost the entry that sealed it, and not only their first. A node could still make the segment from the log, so a new test failed by chance.
+
+## After `7df3890e`
+
+Another model read the later changes. Seed 1125000231 now runs in CI, and a provider's refused request has a test.
+
+- The oracle's search after a skipped sweep is loosened narrowly, and takes the sweep's position from the product's trail. It also accepts an `unverified` join if an opaque bound store can deny by it.
+- The tests of a relay's reload and of a stopped agent repeat slow rounds. The two tests of misdated backups can pass without their fixes on a stalled machine.
