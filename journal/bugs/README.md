@@ -342,7 +342,6 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A write miscounts the caches while a relay fails](write_miscounts_caches.md) | **open** |
 | [Writes that lifted a block, or failed to make one, were verified](written_tuple_lifts_a_block.md) | mended |
 | [After damage to a rename's record, later revocations missed the user, and were not listed](damage_misdirects_later_revocations.md) | mended |
-| [Four bugs whose fixes are not merged](fixes_that_are_not_merged.md) | **open** |
 | [After a fork, a Python application's revoked session stayed open under a clean receipt](forked_python_loses_a_hold.md) | mended |
 | [Receipts and lists pass over a guest whose name has a `#`](guest_is_passed_over.md) | **open** |
 | [A list showed every chart if the subquery of a `many` column was tied to no row](many_values_are_tied_to_no_row.md) | mended |

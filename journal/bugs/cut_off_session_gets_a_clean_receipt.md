@@ -6,7 +6,21 @@ State: open.
 
 **Cause.** A relay strikes a silent cache off its roll 2 s after its last lease (L2). By then every hold there has been revoked, but no word can come of whether its session ended.
 
-**Fix.** None. The nodes cannot tell such a server from one that has crashed or been scrapped, whose sessions have all ended.
-Counting it until it returns would make every removal `unverified` for good after any machine was lost. A longer limit would only move the case. A cure needs an operator's word that a server is gone, which would be a new command.
+**What no design can mend.** Take two runs in which Ana has a session on a server that falls silent at the same moment. In one its line is cut and her session stays open. In the other it is scrapped.
+The nodes get the same messages in both, so they give the same verdicts. If no removal of Ana is ever `verified` in the first, none is in the second. The same goes for any group, link or role that her session may have rested on. A longer limit only moves the case.
+Nor can the server make the two runs alike, since only the application can end its session.
+
+**What was tried.** [A patch](../attempts/silent-servers-stay-on-the-rolls.patch) keeps a cache on the rolls until it says that it has no holds. It ran once on real processes, with one server, where only Ana had a session.
+
+| the server was | removing Ana, 5 s and 30 s later | removing Bo | removing Ana after all nodes had restarted |
+| --- | --- | --- | --- |
+| cut off | `unverified` | **`unverified`** | **`verified`** |
+| killed | **`unverified`** | **`unverified`** | `verified` |
+| killed, and started again | **`unverified`** | **`unverified`** | `verified` |
+
+So one crash spoils every verdict, and the nodes' restart still brings the false one back. It was not kept.
+
+**What a cure would need.** The log would record each server before its first hold, so that no restart forgets it. That server's next agent, or an operator's word that it is gone, would strike it off. That is a new entry and a new command.
+Until that word, every removal would be `unverified`, unless the nodes also learned whose sessions each server has before they began.
 
 **Test.** The cluster's `known_issue_a_stuck_session_on_a_server_that_stays_cut_off_is_in_no_receipt`.

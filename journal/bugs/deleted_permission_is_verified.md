@@ -17,3 +17,6 @@ State: mended.
 **Tests.** The ledger's `deleting_a_permission_that_the_model_only_subtracts_is_unverified` and `deleting_a_subtracted_relation_that_also_gives_a_permission_is_unverified`. The oracle no longer excuses a `reader` whom `auditor` subtracts.
 
 **Cost.** Lifting a block whose relation has another name is `unverified` if somebody gets in. With `--lift-lockout` the command still exits with 0.
+
+**What remains.** A permission that has one of the five names is still taken for a block, and its deletion is `verified`, with the gain in `now_allowed`. The test is the ledger's `known_issue_deleting_a_permission_that_is_named_like_a_block_is_verified`.
+No search can mend that. The two cases differ only in what the application makes of the relation, so the nodes see the same model, tuples and request, and must give both one verdict. Release 0.2 promises `verified` for the unblocking, with no option given.

@@ -17,8 +17,11 @@ State: open.
 | option | why not |
 | --- | --- |
 | Let servers tell a restored cluster what was revoked. | One hostile server could revoke every node. Signed revocations would allow it, but reach only as far as some server that had heard. |
+| Have a restarted node ask its peers before it admits an operator. | With the peers down, it must either admit him or make `excuse` impossible. With them up, it is already reading their log. |
 | Certificates that last minutes. | That only shortens the time, and an outage of the issuer would stop every link. |
 | Have servers check the nodes' signatures on their leases. | A cut-off relay could then hide nothing for longer than a lease. It is a new protocol, with signatures on the path of every renewal, and was not tried. |
+
+The argument does not cover `restore --until`, whose archive may have the later revocation. `--left-out` names it, for the operator to repeat. The restore could carry it over, but that was not tried.
 
 `crl.pem` carries a revocation by another road, and closes each case but that of an enrolled server, which it cannot name.
 

@@ -11,7 +11,7 @@ On real processes it showed for 4 changes of binding out of 4, and each ended th
 **Fix.** A relay that lacks the log because its own scope has changed says `Skipped`, and no longer `Compacted`. A cache that has had a lease within the last second then takes that log from a node to which it keeps a link. It reloads only if it has no such link, or the nodes lack the log too.
 After `Compacted` it still asks no node. The relay's window may have overflowed, and each server would then fetch the whole burst over the site's line.
 
-**Test.** The cluster's `a_session_outlives_the_reload_of_its_servers_relays`, and the protocol's `a_cache_takes_from_a_node_the_log_that_only_its_sites_relays_have_skipped`.
-The first repeats its scene until two rounds in a row spare the session, since it cannot force a link to a node.
+**Test.** The cluster's `a_relay_says_that_it_has_skipped_the_log_from_before_its_own_scope`, and the protocol's `a_cache_takes_from_a_node_the_log_that_only_its_sites_relays_have_skipped`.
+On real processes a session outlived 12 of 12 changes to its relays' scope, and 7 of 12 without the fix, where the server may turn to a node first by chance. So that scene is no test.
 
 **Cost.** A new message on the link from a relay to its caches. Each such server follows a node for a moment.

@@ -125,6 +125,10 @@ pub const AT_RETIRED: &str = "retired";
 /// The header by which a node says that it is much slower than the others, so that clients leave it.
 pub const SLOW_HEADER: &str = "inforce-slow";
 
+/// The header of `/v1/whoami` that has the time by the nodes' clocks, in RFC 3339. `Date` would be
+/// one node's, or a proxy's.
+pub const TIME_HEADER: &str = "inforce-time";
+
 /// Reads a null as an absent field, since many libraries write one for whatever is not set.
 pub fn or_default<'de, D, T>(from: D) -> Result<T, D::Error>
 where

@@ -5,9 +5,10 @@ use inforce_api::client::{self, Client};
 use inforce_api::{Outcome, ProblemKind, RequestId, Timestamp};
 
 use crate::connection::Connection;
-use crate::times::system_time;
+use crate::times::{system_time, undisputed};
 
-/// A key of our own making is this, random digits, `@`, and the time at which it was made.
+/// A key of our own making is this, random digits, `@`, and the time at which it was made. If
+/// its request has a relative expiry, another `@` follows, and that time by the nodes' clocks.
 const PREFIX: &str = "cli-";
 
 /// The key that a write is sent under.
@@ -25,11 +26,29 @@ impl Key {
         Self { id: given.unwrap_or_else(|| fresh().parse().expect("it is short")), is_given }
     }
 
-    /// When the command was first run, if the key says so, or else now. A repeat must count
-    /// `--expires 12h` from the same moment, or it would be another request.
-    pub(crate) fn first_used(&self) -> Timestamp {
-        let made = || self.id.strip_prefix(PREFIX)?.split_once('@')?.1.parse().ok();
-        made().unwrap_or_else(Timestamp::now)
+    /// When the command was first run, if the key says so, or else now.
+    fn first_used(&self) -> Timestamp {
+        self.times().next().unwrap_or_else(Timestamp::now)
+    }
+
+    fn times(&self) -> impl Iterator<Item = Timestamp> {
+        let parts = self.id.strip_prefix(PREFIX).unwrap_or_default().split('@');
+        parts.skip(1).map_while(|it| it.parse().ok())
+    }
+
+    /// The nodes' time from which `--expires 12h` counts. A key of our own making keeps it, since a
+    /// repeat that counted from another would be another request.
+    pub(crate) async fn start(&mut self, connection: &Connection) -> Result<Timestamp> {
+        if let Some(kept) = self.times().last().filter(|_| self.is_given) {
+            return Ok(kept);
+        }
+        let told = connection.client()?.time().await;
+        if self.is_given {
+            return undisputed(self.advise(told)?);
+        }
+        let now = told.map_err(Into::into).and_then(undisputed).context("nothing was changed")?;
+        self.id = format!("{}@{now}", self.id).parse().expect("it is short");
+        Ok(now)
     }
 
     /// A client that tells the nodes how old the request is.

@@ -3,15 +3,21 @@
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use inforce_api::client::Client;
 use inforce_api::{Timestamp, unix_ms};
 use inforce_protocol::LeaseLength;
+
+use crate::failure::BadInput;
+
+/// Beyond this, it may be the nodes whose clocks are wrong, and a span would be off once they are set.
+const MAX_DISAGREEMENT: Duration = Duration::from_secs(5 * 60);
 
 pub(crate) fn lease_length(text: &str) -> Result<LeaseLength> {
     Ok(humantime::parse_duration(text)?.try_into()?)
 }
 
-/// A time in RFC 3339, or so long ago.
+/// A time in RFC 3339, or so long ago by this machine's clock, for a command that has no nodes to ask.
 pub(crate) fn past(text: &str) -> Result<Timestamp> {
     match text.parse()? {
         When::At(time) => Ok(time),
@@ -19,9 +25,15 @@ pub(crate) fn past(text: &str) -> Result<Timestamp> {
     }
 }
 
-/// A time in RFC 3339, or so long from now.
-pub(crate) fn future(text: &str) -> Result<Timestamp> {
-    text.parse::<When>()?.after(Timestamp::now())
+/// The time that the nodes have just `told`, unless this machine's clock is far from it.
+pub(crate) fn undisputed(told: Timestamp) -> Result<Timestamp> {
+    let own = Timestamp::now();
+    ensure!(
+        own.duration_since(told).unsigned_abs() <= MAX_DISAGREEMENT,
+        "it is {own:.0} by this machine's clock, but {told:.0} by the nodes'. Set the wrong clock, \
+         or give the time in RFC 3339"
+    );
+    Ok(told)
 }
 
 pub(crate) fn system_time(time: Timestamp) -> SystemTime {
@@ -40,7 +52,25 @@ impl When {
     pub(crate) fn after(self, start: Timestamp) -> Result<Timestamp> {
         match self {
             Self::At(time) => Ok(time),
-            Self::Span(span) => Ok(start.checked_add(span)?),
+            Self::Span(span) => start.checked_add(span).context(BadInput),
+        }
+    }
+
+    /// The time, if a span counts on from now by the nodes' clocks.
+    pub(crate) async fn ahead(self, client: &Client) -> Result<Timestamp> {
+        match self {
+            Self::At(time) => Ok(time),
+            Self::Span(_) => self.after(undisputed(client.time().await?)?),
+        }
+    }
+
+    /// The time, if a span counts back from then.
+    pub(crate) async fn ago(self, client: &Client) -> Result<Timestamp> {
+        match self {
+            Self::At(time) => Ok(time),
+            Self::Span(span) => {
+                undisputed(client.time().await?)?.checked_sub(span).context(BadInput)
+            }
         }
     }
 }

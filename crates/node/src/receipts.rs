@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
+use std::time::Duration;
 
 use bytes::Bytes;
 use inforce_api::{Finding, MAX_REQUEST_BYTES, Receipt};
@@ -15,8 +16,9 @@ use inforce_protocol::Position;
 use inforce_state::ReceiptSink;
 use inforce_state::stage::Fork;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 /// The requests that may wait for their receipts. The log never waits, so further ones get none.
 const BACKLOG_BYTES: usize = 4 * MAX_REQUEST_BYTES;
@@ -32,6 +34,9 @@ const SHORT_BYTES: usize = 2 << 20;
 const KEPT_BYTES: usize = 64 << 20;
 const LEAST_FOOTPRINT: usize = 256;
 
+/// A reply waits this long for a place in its lane, and then goes without a receipt (promise 5).
+const QUEUES_FOR: Duration = Duration::from_secs(1);
+
 /// The recent receipts, by position.
 pub(crate) struct Receipts {
     slots: Mutex<Slots>,
@@ -40,6 +45,10 @@ pub(crate) struct Receipts {
     plain: Arc<Slot>,
     /// Bounded by `backlog`.
     queue: mpsc::Sender<Arc<Slot>>,
+    /// Each has half of the cores, but at least 2 places. One tuple can cost a check for each of a
+    /// ward's staff, so those have a lane of their own.
+    tuples_lane: Arc<Semaphore>,
+    others_lane: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -49,11 +58,14 @@ struct Slots {
     finished_bytes: usize,
 }
 
-/// One receipt. Whoever wants it first works it out, so no reply queues behind a costly receipt.
+/// One receipt. Whoever wants it first works it out, so no reply queues behind the thread's.
 struct Slot {
     job: Mutex<Option<Box<Job>>>,
     /// A staged request may turn out to have none.
     receipt: OnceLock<Option<Receipt>>,
+    has_finished: Notify,
+    /// A large request has none, since few of those can be waiting.
+    lane: Option<Arc<Semaphore>>,
 }
 
 struct Job {
@@ -71,12 +83,23 @@ enum Before {
 }
 
 impl Receipts {
+    fn new(queue: mpsc::Sender<Arc<Slot>>) -> Self {
+        let places =
+            std::thread::available_parallelism().map_or(1, |it| it.get().div_ceil(2)).max(2);
+        Self {
+            slots: Mutex::default(),
+            backlog: Arc::new(Semaphore::new(BACKLOG_BYTES)),
+            plain: Slot::finished(Receipt { changed: 1, ..Receipt::default() }),
+            queue,
+            tuples_lane: Arc::new(Semaphore::new(places)),
+            others_lane: Arc::new(Semaphore::new(places)),
+        }
+    }
+
     /// Starts a thread, which ends when the last clone is dropped.
     pub(crate) fn start() -> io::Result<Arc<Self>> {
         let (queue, waiting) = mpsc::channel::<Arc<Slot>>();
-        let backlog = Arc::new(Semaphore::new(BACKLOG_BYTES));
-        let plain = Slot::finished(Receipt { changed: 1, ..Receipt::default() });
-        let receipts = Arc::new(Self { slots: Mutex::default(), backlog, plain, queue });
+        let receipts = Arc::new(Self::new(queue));
         let weak = Arc::downgrade(&receipts);
         std::thread::Builder::new().name("receipts".into()).spawn(move || {
             let mut priority = Some(UsualPriority::take());
@@ -84,6 +107,7 @@ impl Receipts {
                 let bytes = slot.job.lock().as_ref().map(|job| job.request.len());
                 priority.take_if(|_| bytes.is_some_and(|it| it <= SHORT_BYTES));
                 let bytes = footprint(slot.finish().as_ref());
+                slot.has_finished.notify_waiters();
                 priority.get_or_insert_with(UsualPriority::take);
                 Weak::upgrade(&weak).inspect(|receipts| receipts.make_room(bytes));
             }
@@ -91,7 +115,7 @@ impl Receipts {
         Ok(receipts)
     }
 
-    /// The receipt of a write that this node has applied, if the node still has it.
+    /// The receipt of a write that this node has applied, if the node still has it, and has time for it.
     pub(crate) async fn get(&self, position: Position) -> Option<Receipt> {
         let slot = {
             let slots = &self.slots.lock().by_position;
@@ -103,7 +127,7 @@ impl Receipts {
         };
         match slot.receipt.get() {
             Some(receipt) => receipt.clone(),
-            None => spawn_blocking(move || slot.finish().clone()).await.ok()?,
+            None => Box::pin(slot.finish_in_turn()).await,
         }
     }
 
@@ -136,11 +160,23 @@ impl Receipts {
     }
 
     /// Leaves a receipt to the thread, unless too many are waiting.
-    fn defer(&self, position: Position, unix_ms: u64, request: &Bytes, before: Before) {
+    fn defer(
+        &self,
+        position: Position,
+        unix_ms: u64,
+        request: &Bytes,
+        before: Before,
+        lane: Option<Arc<Semaphore>>,
+    ) {
         let weight = request.len().clamp(LEAST_BYTES, BACKLOG_BYTES) as u32;
         let Ok(_permit) = self.backlog.clone().try_acquire_many_owned(weight) else { return };
         let job = Box::new(Job { before, request: request.clone(), unix_ms, _permit });
-        let slot = Arc::new(Slot { job: Mutex::new(Some(job)), receipt: OnceLock::new() });
+        let slot = Arc::new(Slot {
+            job: Mutex::new(Some(job)),
+            receipt: OnceLock::new(),
+            has_finished: Notify::new(),
+            lane,
+        });
         self.keep(position, slot.clone());
         _ = self.queue.send(slot);
     }
@@ -176,7 +212,12 @@ impl ReceiptSink for Receipts {
     ) {
         let mut baseline = baseline();
         let Some(receipt) = baseline.quick_receipt(changes, unix_ms) else {
-            return self.defer(position, unix_ms, request, Before::Baseline(baseline.into()));
+            let is_tuple =
+                |it: &Op<'_>| matches!(it, Op::WriteTuple { .. } | Op::DeleteTuple { .. });
+            let lane =
+                if changes.iter().any(is_tuple) { &self.tuples_lane } else { &self.others_lane };
+            let lane = (request.len() <= SHORT_BYTES).then(|| lane.clone());
+            return self.defer(position, unix_ms, request, Before::Baseline(baseline.into()), lane);
         };
         let bytes = footprint(Some(&receipt));
         let is_plain = self.plain.finish().as_ref() == Some(&receipt);
@@ -185,13 +226,41 @@ impl ReceiptSink for Receipts {
     }
 
     fn begin_staged(&self, position: Position, unix_ms: u64, request: &Bytes, before: Fork) {
-        self.defer(position, unix_ms, request, Before::Fork(before));
+        self.defer(position, unix_ms, request, Before::Fork(before), None);
     }
 }
 
 impl Slot {
     fn finished(receipt: Receipt) -> Arc<Self> {
-        Arc::new(Self { job: Mutex::new(None), receipt: Some(receipt).into() })
+        Arc::new(Self {
+            job: Mutex::new(None),
+            receipt: Some(receipt).into(),
+            has_finished: Notify::new(),
+            lane: None,
+        })
+    }
+
+    /// Receipts can come faster than the cores work them out. A thread for each would stall every reply.
+    async fn finish_in_turn(self: Arc<Self>) -> Option<Receipt> {
+        let mut place = None;
+        let has_finished = self.has_finished.notified();
+        if let Some(lane) = self.lane.clone().filter(|_| self.receipt.get().is_none()) {
+            tokio::select! {
+                biased;
+                () = has_finished => {}
+                given = lane.acquire_owned() => place = given.ok(),
+                () = sleep(QUEUES_FOR) => return self.receipt.get()?.clone(),
+            }
+        }
+        if let Some(receipt) = self.receipt.get() {
+            return receipt.clone();
+        }
+        let slot = self.clone();
+        let finish = move || {
+            let _place = place;
+            slot.finish().clone()
+        };
+        spawn_blocking(finish).await.ok()?
     }
 
     fn finish(&self) -> &Option<Receipt> {
@@ -226,4 +295,56 @@ fn footprint(receipt: Option<&Receipt>) -> usize {
         + 4 * indices
         + notes
         + findings.map(|it| size_of::<Finding>() + path(it)).sum::<usize>()
+}
+
+#[cfg(test)]
+mod tests {
+    use inforce_ledger::{Ledger, TupleKey};
+    use tokio::task::JoinSet;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    /// More than the runtime has threads for.
+    const DELETIONS: u64 = 600;
+
+    #[test]
+    fn costly_receipts_hold_up_only_the_replies_that_are_working_them_out() {
+        let (queue, _waiting) = mpsc::channel();
+        let receipts = Arc::new(Receipts::new(queue));
+        let ledger = Ledger::new().unwrap();
+        let begin = |position, change| {
+            let request = Request {
+                id: "it",
+                actor: "root",
+                reason: None,
+                preconditions: Vec::new(),
+                changes: vec![change],
+            };
+            let baseline = || ledger.baseline(&request.changes);
+            receipts.begin(position, 0, &request.encode().into(), &request.changes, &baseline);
+        };
+        let tuple = TupleKey { store: "ehr", user: "ward:4", relation: "ward", object: "chart:1" };
+        (0..DELETIONS)
+            .for_each(|nth| begin(Position(nth), Op::DeleteTuple { tuple, strict: false }));
+        let costly = receipts.slots.lock().by_position.clone();
+        begin(Position(DELETIONS), Op::Suspend { subject: "ana" });
+        let places = receipts.tuples_lane.available_permits() as u64;
+
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        // Whoever works on one of these takes until the test ends.
+        let _endless = Vec::from_iter(costly.iter().map(|(_, slot)| slot.job.lock()));
+        let replies = async {
+            let mut deletions = JoinSet::new();
+            for (position, receipts) in costly.iter().map(|it| (it.0, receipts.clone())) {
+                deletions.spawn(async move { receipts.get(position).await });
+            }
+            for _ in places..DELETIONS {
+                assert_eq!(deletions.join_next().await.unwrap().unwrap(), None);
+            }
+            assert_eq!(receipts.get(Position(DELETIONS)).await.unwrap().changed, 1);
+        };
+        let in_time = runtime.block_on(async { timeout(30 * QUEUES_FOR, replies).await });
+        in_time.expect("the replies are held up");
+    }
 }

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use super::{Client, Error, send, within};
 use crate::{
     ExportQuery, LogQuery, ORIGIN_HEADER, POSITION_HEADER, Problem, ProblemKind, SegmentQuery,
-    StoreName,
+    StoreName, TIME_HEADER, Timestamp,
 };
 
 /// A file that is arriving: the grants, a backup or an audit segment, as of one position.
@@ -39,6 +39,14 @@ impl Export {
 }
 
 impl Client {
+    /// The time by the nodes' clocks, by which things expire. Nodes of 0.2 do not tell it, and this
+    /// machine's then stands in.
+    pub async fn time(&self) -> Result<Timestamp, Error> {
+        let reply = self.retry(|node| send(self.request(node, Method::GET, "/v1/whoami"))).await?;
+        let told = reply.headers().get(TIME_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        Ok(told.unwrap_or_else(Timestamp::now))
+    }
+
     /// Starts to download every grant.
     pub async fn export(&self) -> Result<Export, Error> {
         self.download("/v1/export", &()).await

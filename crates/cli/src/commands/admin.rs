@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use inforce_api::{
     Administrator, Administrators, ApiToken, InDirectory, Name, Reason, Rights, RightsChange,
-    StoreName, Timestamp, TokenReply, TokenRequest,
+    StoreName, TokenReply, TokenRequest,
 };
 use inforce_protocol::Position;
 use serde_json::json;
@@ -18,7 +18,7 @@ use serde_json::json;
 use super::change::Write;
 use crate::connection::Connection;
 use crate::output::{Output, harmless, table, warn};
-use crate::times::future;
+use crate::times::When;
 use crate::wording::{self, MEGABYTE, issuers};
 
 /// A list that only serves a warning must not hold a revocation up for long.
@@ -130,8 +130,8 @@ pub(crate) struct Issue {
     /// The administrator.
     name: Name,
     /// When it stops working: after a time such as 30d, or at one in RFC 3339. At most a year.
-    #[arg(long, value_name = "WHEN", value_parser = future, default_value = "90d")]
-    expires: Timestamp,
+    #[arg(long, value_name = "WHEN", default_value = "90d")]
+    expires: When,
     /// Write it to this new file, which only you can read, and not to standard output.
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -217,9 +217,10 @@ async fn appoint(
 }
 
 async fn issue(args: Issue, output: Output) -> Result<()> {
-    let Issue { name, expires: expires_at, out, reason, connection } = args;
-    let reply =
-        connection.client()?.issue_token(&TokenRequest { name, expires_at, reason }).await?;
+    let Issue { name, expires, out, reason, connection } = args;
+    let client = connection.client()?;
+    let expires_at = expires.ahead(&client).await?;
+    let reply = client.issue_token(&TokenRequest { name, expires_at, reason }).await?;
     let (TokenReply { id, token }, Some(path)) = (&reply, out) else {
         return output.show(&reply, &reply.token);
     };

@@ -6,14 +6,14 @@ mod verify;
 use anyhow::Result;
 use inforce_api::client::Client;
 use inforce_api::{
-    AuditEntry, AuditQuery, ExplainQuery, Name, PageSize, PastQuery, Reason, Timestamp, TrimRequest,
+    AuditEntry, AuditQuery, ExplainQuery, Name, PageSize, PastQuery, Reason, TrimRequest,
 };
 
 use self::show::CHANGES_SHOWN;
 use super::query::Check;
 use crate::connection::Connection;
 use crate::output::{self, Output};
-use crate::times::past;
+use crate::times::When;
 use crate::wording;
 
 /// Show who changed what, when and why, newest first
@@ -47,8 +47,8 @@ enum Command {
         #[command(flatten)]
         check: Check,
         /// How long ago, such as 2h, or a time in RFC 3339.
-        #[arg(long, value_name = "WHEN", value_parser = past)]
-        at: Timestamp,
+        #[arg(long, value_name = "WHEN")]
+        at: When,
         #[command(flatten)]
         connection: Connection,
     },
@@ -60,8 +60,8 @@ enum Command {
     Trim {
         /// Nothing from this time on is deleted: how long ago, or a time in RFC 3339. It must be
         /// at least the nodes' --audit-min-retention ago.
-        #[arg(long, value_name = "WHEN", value_parser = past)]
-        before: Timestamp,
+        #[arg(long, value_name = "WHEN")]
+        before: When,
         /// Why, for the part of the trail that stays.
         #[arg(long)]
         reason: Option<Reason>,
@@ -82,11 +82,11 @@ struct Search {
     #[arg(long, value_name = "NAME")]
     actor: Option<Name>,
     /// Only from this time on: how long ago, such as 7d, or a time in RFC 3339.
-    #[arg(long, value_name = "WHEN", value_parser = past)]
-    since: Option<Timestamp>,
+    #[arg(long, value_name = "WHEN")]
+    since: Option<When>,
     /// Only before this time.
-    #[arg(long, value_name = "WHEN", value_parser = past)]
-    until: Option<Timestamp>,
+    #[arg(long, value_name = "WHEN")]
+    until: Option<When>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -98,13 +98,17 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         Some(Command::Explain { check, at, connection }) => {
             let check = ExplainQuery::from(check);
             let ExplainQuery { subject, action, resource, store, model, .. } = check.clone();
+            let client = connection.client()?;
+            let at = at.ago(&client).await?;
             let query = PastQuery { subject, action, resource, store, model, at };
-            let explanation = connection.client()?.explain_past(&query).await?;
+            let explanation = client.explain_past(&query).await?;
             output.show(&explanation, wording::explanation(&check.names(), &explanation))
         }
         Some(Command::Verify(args)) => verify::run(args, output).await,
         Some(Command::Trim { before, reason, connection }) => {
-            let reply = connection.client()?.trim_audit(&TrimRequest { before, reason }).await?;
+            let client = connection.client()?;
+            let before = before.ago(&client).await?;
+            let reply = client.trim_audit(&TrimRequest { before, reason }).await?;
             output.confirm(&reply, format!("deleted the segments that end before {before:.0}"));
             Ok(())
         }
@@ -112,7 +116,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
 }
 
 async fn list(search: Search, most: usize, output: Output) -> Result<()> {
-    let (client, mut query) = search.begin()?;
+    let (client, mut query) = search.begin().await?;
     query.limit = most.try_into().unwrap_or(PageSize::MAX);
     query.changes_each = (output == Output::Text).then_some(CHANGES_SHOWN + 1);
     each_entry(&client, query, most, |entry| {
@@ -122,7 +126,7 @@ async fn list(search: Search, most: usize, output: Output) -> Result<()> {
 }
 
 async fn export(search: Search, output: Output) -> Result<()> {
-    let (client, query) = search.begin()?;
+    let (client, query) = search.begin().await?;
     let query = AuditQuery { oldest_first: true, limit: PageSize::MAX, ..query };
     if output == Output::Json {
         return each_entry(&client, query, usize::MAX, |entry| output.show(entry, "")).await;
@@ -155,9 +159,16 @@ async fn each_entry(
 }
 
 impl Search {
-    fn begin(self) -> Result<(Client, AuditQuery)> {
+    async fn begin(self) -> Result<(Client, AuditQuery)> {
         let Self { subject, resource, actor, since, until, connection } = self;
+        let client = connection.client()?;
+        let time = async |when: Option<When>| match when {
+            Some(when) => when.ago(&client).await.map(Some),
+            None => Ok(None),
+        };
+        let since = time(since).await?;
+        let until = time(until).await?;
         let query = AuditQuery { subject, resource, actor, since, until, ..AuditQuery::default() };
-        Ok((connection.client()?, query))
+        Ok((client, query))
     }
 }

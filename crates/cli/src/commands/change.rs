@@ -12,7 +12,7 @@ use inforce_api::{
 };
 
 use crate::connection::Connection;
-use crate::failure::{BadInput, NOT_VERIFIED};
+use crate::failure::NOT_VERIFIED;
 use crate::key::Key;
 use crate::output::{Output, count, warn};
 use crate::times::When;
@@ -181,7 +181,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
             remove_condition,
             mut write,
         } => {
-            let expires = write.write.expiry(expires)?;
+            let expires = write.write.expiry(expires).await?;
             let names = [grant.subject, grant.action, grant.resource];
             let context = context.unwrap_or_default();
             let condition = condition.map(|name| TupleCondition { name, context });
@@ -195,7 +195,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
         Command::Grant {
             grant: Names { subject, action, resource }, expires, mut write, ..
         } => {
-            let expires_at = write.write.expiry(expires)?;
+            let expires_at = write.write.expiry(expires).await?;
             (Change::Grant { subject, action, resource, expires_at }, write.into())
         }
         Command::Revoke { grant: Names { subject, action, resource }, write, .. } => {
@@ -308,8 +308,15 @@ impl Write {
         self.key.get_or_insert_with(|| Key::new(self.id.clone())).clone()
     }
 
-    fn expiry(&mut self, expires: Option<When>) -> Result<Option<Timestamp>> {
-        expires.map(|it| it.after(self.key().first_used())).transpose().context(BadInput)
+    async fn expiry(&mut self, expires: Option<When>) -> Result<Option<Timestamp>> {
+        match expires {
+            None => Ok(None),
+            Some(When::At(time)) => Ok(Some(time)),
+            Some(span) => {
+                let key = self.key();
+                span.after(self.key.insert(key).start(&self.connection).await?).map(Some)
+            }
+        }
     }
 
     pub(super) async fn send_ceiling(mut self, bytes: u64, output: Output) -> Result<()> {

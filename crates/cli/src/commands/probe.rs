@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use inforce_agent::ProbeReport;
 use inforce_api::client::{self, Client};
-use inforce_api::{Change, Grant, Reason, Timestamp, WriteReply, WriteRequest};
+use inforce_api::{Change, Grant, Reason, WriteReply, WriteRequest};
 use inforce_worker::{Cache, CheckError, Decision, Demand, Position, Unanswerable};
 use serde::Serialize;
 use tokio::time::{MissedTickBehavior, interval};
@@ -112,7 +112,7 @@ impl Probe {
         let subject = format!("{NAME}-{}", inforce_api::RequestId::random());
         let canary = Grant::new(&subject, ACTION, NAME)?;
         let Grant { subject, action, resource } = canary.clone();
-        let expires_at = Some(Timestamp::now() + CANARY_LIFETIME);
+        let expires_at = Some(self.client.time().await? + CANARY_LIFETIME);
         let answered_before = self.answered;
         let granted = self.write(Change::Grant { subject, action, resource, expires_at }).await?;
         self.check(&canary, granted, true)?;

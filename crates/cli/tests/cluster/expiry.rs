@@ -11,7 +11,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::harness::Answer::{Allow, Deny};
-use crate::harness::{Cluster, Worker, eventually, http, reader, reply};
+use crate::harness::{Cluster, Ran, Worker, eventually, http, reader, reply};
 
 /// Long enough for a busy machine to get a few writes in first.
 const LIFETIME: Duration = Duration::from_secs(4);
@@ -508,4 +508,68 @@ async fn a_node_and_a_server_that_boot_years_before_every_certificate_recover_un
     let mut worker = cluster.worker(0);
     eventually("the server answers", async || worker.check(&reader("ben")).await == Allow).await;
     assert_eq!(worker.check(&reader("ana")).await, Allow);
+}
+
+/// Runs `line` on a machine whose clock is this many `seconds` ahead.
+async fn run_ahead(cluster: &Cluster, seconds: i64, line: &str) -> Ran {
+    let switch = cluster.dir().join("client.ahead");
+    std::fs::write(&switch, seconds.to_string()).unwrap();
+    let command = cluster.inforce(line).env("LD_PRELOAD", cluster.dir().join("clock.so"));
+    command.env("AHEAD", switch).run().await
+}
+
+#[tokio::test]
+async fn a_span_counts_from_the_nodes_time_and_not_from_the_clients() {
+    const HOUR: Duration = Duration::from_secs(3_600);
+    let cluster = Cluster::start(0).await;
+    build_false_clock(cluster.dir());
+    cluster.run_all(&["admin appoint maria --read"]).await;
+    for ahead in [200, -200] {
+        let earliest = Timestamp::now() + HOUR - Duration::from_millis(1);
+        let run = async |line: &str| run_ahead(&cluster, ahead, line).await.json();
+        let grant = "grant locum read ward/4 --expires 1h --json";
+        let granted = run(grant).await;
+        let entry = cluster.inforce("audit --subject locum --limit 1 --json").run().await.json();
+        let token = format!("admin issue-token maria --expires 1h --json --out token{ahead}");
+        for made in [
+            &entry["changes"][0],
+            &run(&token).await,
+            &run("cert tokens web-1 --out tokens --expires 1h --json").await,
+        ] {
+            let end: Timestamp = serde_json::from_value(made["expires_at"].clone()).unwrap();
+            assert!((earliest..=Timestamp::now() + HOUR).contains(&end), "{earliest}: {made}");
+        }
+        let repeated = run(&format!("{grant} --id {}", entry["id"].as_str().unwrap())).await;
+        assert_eq!(repeated["position"], granted["position"]);
+    }
+}
+
+#[tokio::test]
+async fn a_span_is_refused_if_the_clients_clock_is_far_from_the_nodes() {
+    let cluster = Cluster::start(0).await;
+    build_false_clock(cluster.dir());
+    for ahead in [86_400, -86_400] {
+        let ran = run_ahead(&cluster, ahead, "grant locum read ward/4 --expires 1h").await;
+        ran.ended(1, "Set the wrong clock");
+    }
+    assert!(cluster.export().await.is_empty());
+    let grant = "grant locum read ward/4 --expires 2999-01-01T00:00:00Z";
+    run_ahead(&cluster, 86_400, grant).await.succeeded();
+}
+
+#[tokio::test]
+async fn a_span_into_the_past_counts_from_the_nodes_time() {
+    let cluster = Cluster::start(0).await;
+    build_false_clock(cluster.dir());
+    cluster.write([reader("locum").grant()]).await;
+    run_ahead(&cluster, 200, "audit --since 3m").await.ended(0, "locum");
+    let why = run_ahead(&cluster, -200, "audit explain locum read ward/4 --at 0s").await;
+    why.ended(0, "by the grant locum read ward/4");
+}
+
+#[tokio::test]
+async fn a_probe_whose_clock_is_behind_calls_no_server_stale() {
+    let cluster = Cluster::start(1).await;
+    build_false_clock(cluster.dir());
+    run_ahead(&cluster, -7_200, "probe --rounds 3 --every 10ms").await.succeeded();
 }

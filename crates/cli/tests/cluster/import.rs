@@ -275,6 +275,26 @@ async fn a_stores_export_gives_nobody_the_grants_of_a_group() {
 }
 
 #[tokio::test]
+async fn an_old_export_of_a_store_brings_back_no_removed_membership() {
+    let cluster = Cluster::start(0).await;
+    cluster.hospital(&["user:* treats patient:1"]).await;
+    cluster.run_all(&["join bo group/agency", "join mal group/firm", "store bind h member"]).await;
+    let lists = async |words| cluster.inforce("store list").run().await.succeeded().contains(words);
+    eventually("the memberships are copied", async || lists("follows").await).await;
+    let export = cluster.inforce("export --store h").run().await.succeeded();
+    cluster.run_all(&["leave bo group/agency"]).await;
+    let delete = lines([json!({"op": "delete_store", "store": "h"})].into_iter());
+    cluster.inforce("apply -").feed(&delete).await.succeeded();
+    cluster.run_all(&["revoke-all mal"]).await;
+    for (member, group) in [("bo", "group/agency"), ("mal", "group/firm")] {
+        let refusal = format!("put {member:?} into {group:?}");
+        cluster.inforce("import -").feed(&export).await.ended(1, &refusal);
+        cluster.run_all(&[&format!("join {member} {group}")]).await;
+    }
+    cluster.inforce("import -").feed(&export).await.succeeded();
+}
+
+#[tokio::test]
 async fn an_import_takes_no_action_from_a_role() {
     let cluster = Cluster::start(0).await;
     cluster.run_all(&["define-role carer read write", "grant ana carer ward"]).await;

@@ -155,6 +155,16 @@ async fn a_token_that_names_another_purpose_does_not_get_in() {
         ("JWT", json!({"typ": "Refresh", "scope": "openid"}), false),
         ("JWT", json!({"typ": "Offline"}), false),
         ("JWT", json!({"token_use": "refresh_token"}), false),
+        ("JWT", json!({"tokenName": "access_token", "token_type": "Bearer"}), true),
+        ("JWT", json!({"tokenType": "access-token", "type": "normal-user"}), true),
+        ("JWT", json!({"token_type": "access", "grant_type": "refresh_token"}), true),
+        ("JWT", json!({"tokenType": "JWTToken", "access_type": "offline"}), true),
+        ("JWT", json!({"tokenName": "refresh_token", "token_type": "Bearer"}), false),
+        ("JWT", json!({"tokenName": "id_token", "tokenType": "JWTToken"}), false),
+        ("JWT", json!({"token_type": "refresh"}), false),
+        ("JWT", json!({"tokenType": "RefreshToken"}), false),
+        ("JWT", json!({"TokenType": "refresh-token"}), false),
+        ("JWT", json!({"type": "refresh"}), false),
     ] {
         let mut header = Header::new(Algorithm::ES256);
         header.typ = Some(kind.to_owned());

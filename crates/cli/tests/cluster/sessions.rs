@@ -584,3 +584,14 @@ async fn a_later_block_counts_a_stuck_session_and_a_later_tuple_does_not() {
     }
     run(&cluster, &[&format!("grant {nurse}")]).await;
 }
+
+#[tokio::test]
+async fn a_later_join_counts_a_stuck_session_only_if_its_group_is_suspended() {
+    let cluster = cluster(1, 0).await;
+    run(&cluster, &["grant ana read ward/4", "join bo leavers", "suspend leavers"]).await;
+    let _stuck = hold(&cluster, 0, "ana read ward/4").await;
+    cluster.inforce("revoke ana read ward/4").run().await.ended(3, "1 session may still be open");
+    await_metric(&cluster, "holds_unconfirmed_total 1").await;
+    run(&cluster, &["join ana staff", "join cy leavers"]).await;
+    cluster.inforce("join ana leavers").run().await.ended(3, "1 session may still be open");
+}

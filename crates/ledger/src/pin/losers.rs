@@ -10,9 +10,8 @@ use crate::suspensions::covered;
 /// Whom a change takes access from.
 enum Aim<'a> {
     Nobody,
-    /// It names nobody, but alters what checks answer.
-    Rules,
     Subject(&'a str),
+    /// It names nobody, but alters what checks answer.
     Anybody,
 }
 
@@ -23,10 +22,10 @@ impl Pin {
     }
 
     /// The folded names of the people whom the removals and lock-outs among `changes` are aimed at.
-    /// There are none to give if one is aimed at a group, a userset or a link, and so at anybody.
+    /// There are none to give if one is aimed at a group, a userset, a link or the rules, and so at anybody.
     pub fn losers(&self, changes: &[Op<'_>], unix_ms: u64) -> Option<Vec<String>> {
         let people = self.aims(changes, unix_ms).filter_map(|aim| match aim {
-            Aim::Nobody | Aim::Rules => None,
+            Aim::Nobody => None,
             Aim::Subject(subject) => Some(self.person(subject)),
             Aim::Anybody => Some(None),
         });
@@ -59,11 +58,11 @@ impl Pin {
             Op::UnsetParent { .. } => Aim::Anybody,
             Op::Bind { store, relation, .. }
             | Op::BindGroups { store, relation: Some(relation) } => {
-                only_if(self.can_block_groups(store, relation), Aim::Rules)
+                only_if(self.can_block_groups(store, relation), Aim::Anybody)
             }
             // A name that two stores have stands for neither.
             Op::CreateStore { name, .. } => {
-                only_if(self.stores.called(name).nth(1).is_some(), Aim::Rules)
+                only_if(self.stores.called(name).nth(1).is_some(), Aim::Anybody)
             }
             Op::DefineRole { .. }
             | Op::DeleteStore { .. }
@@ -72,7 +71,7 @@ impl Pin {
             | Op::RollBackModel { .. }
             | Op::BindGroups { relation: None, .. }
             | Op::Supply { .. }
-            | Op::AddPeople { .. } => Aim::Rules,
+            | Op::AddPeople { .. } => Aim::Anybody,
             // Only a store without a model can be closed.
             Op::Resume { .. } | Op::SetParent { .. } | Op::SetClosed { .. } => Aim::Nobody,
         }

@@ -26,6 +26,9 @@ const ALGORITHMS: [Algorithm; 9] = {
     [RS256, RS384, RS512, PS256, PS384, PS512, ES256, ES384, EdDSA]
 };
 
+/// The claims in which providers say what a token is for, [`folded`]. No standard names one.
+const KIND_CLAIMS: [&str; 5] = ["typ", "type", "tokenname", "tokentype", "tokenuse"];
+
 /// A key that the provider has withdrawn is believed for this long.
 const KEYS_FRESH: Duration = Duration::from_secs(300);
 
@@ -303,14 +306,21 @@ fn usable_key(published: Value) -> Option<(Option<String>, DecodingKey)> {
 
 /// Whether a token says that it is for something else than calling an API.
 fn names_another_kind(header: &Header, claims: &Value) -> bool {
-    let kinds = [header.typ.as_deref(), claims["typ"].as_str(), claims["token_use"].as_str()];
+    let all = claims.as_object().into_iter().flatten();
+    let named = all.filter(|(name, _)| KIND_CLAIMS.contains(&folded(name).as_str()));
+    let mut kinds = named.filter_map(|(_, kind)| kind.as_str()).chain(header.typ.as_deref());
     let is_other = |kind: String| match kind.strip_suffix("+jwt") {
         // RFC 8725, section 3.11.
         Some(kind) => !kind.ends_with("at") && !kind.contains("access"),
-        None => ["id", "logout", "offline", "refresh"].contains(&kind.trim_end_matches("_token")),
+        None => ["id", "logout", "offline", "refresh"].contains(&kind.trim_end_matches("token")),
     };
     // A logout token need have no type, but always has its events.
-    claims["events"].is_object() || kinds.into_iter().flatten().map(str::to_lowercase).any(is_other)
+    claims["events"].is_object() || kinds.any(|kind| is_other(folded(kind)))
+}
+
+/// The same for `refresh_token`, `refresh-token` and `RefreshToken`.
+fn folded(word: &str) -> String {
+    word.to_lowercase().replace(['_', '-'], "")
 }
 
 /// An ID token tells an application who signed in. It is passed around as no secret, and is no

@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
 use inforce_api::{
-    Administration, Administrator, Administrators, Problem, RightsRequest, TokenReply,
+    Administration, Administrator, Administrators, Problem, RightsRequest, TIME_HEADER, TokenReply,
     TokenRequest, WriteReply,
 };
 use inforce_http::Failures;
@@ -23,7 +23,8 @@ use crate::write::Proposal;
 
 /// See whom your token stands for, and what you may do
 ///
-/// It reflects every change of rights that was acknowledged before the call.
+/// It reflects every change of rights that was acknowledged before the call. The header
+/// `inforce-time` has the time by the nodes' clocks.
 #[utoipa::path(
     get,
     path = "/v1/whoami",
@@ -32,9 +33,11 @@ use crate::write::Proposal;
 pub(super) async fn whoami(
     State(api): Shared,
     caller: Caller,
-) -> Result<Json<Administrator>, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     let rights = api.admit_afresh(&caller, Need::Nothing).await?;
-    Ok(Json(api.node.reader.rights.get().describe(&caller.0.name, &rights)))
+    let you = api.node.reader.rights.get().describe(&caller.0.name, &rights);
+    let now = inforce_api::time(api.peers.wall_clock.unix_ms());
+    Ok(([(TIME_HEADER, now.to_string())], Json(you)))
 }
 
 /// List the administrators

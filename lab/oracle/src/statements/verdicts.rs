@@ -74,10 +74,23 @@ impl Scene<'_> {
             }
             _ => true,
         };
-        let mut gained = self.gained().filter(|_| !changes.iter().any(gives));
+        let is_deletion = matches!(changes, [Change::DeleteTuple(..) | Change::Leave(_)]);
+        let in_capitals =
+            self.after.world.checks().filter(|&it| is_deletion && self.is_gained_in_capitals(it));
+        let mut gained =
+            self.gained().chain(in_capitals).take_while(|_| !changes.iter().any(gives));
         gained.find(|&it| {
             it.subject().entity.kind() == Type::User && !it.is_pinned() && was_excluded(it)
         })
+    }
+
+    /// Whether the step has allowed a person's `check` under a spelling that no fact mentions.
+    pub(super) fn is_gained_in_capitals(&self, check: Check) -> bool {
+        let Check::Tuple(venue, question) = check else { return false };
+        let allows = |it: &World| it.truth_in_capitals(venue, question) == Truth::Yes;
+        self.after.world.people.contains(&check.subject().entity)
+            && allows(&self.after.world)
+            && !allows(&self.before.world)
     }
 
     /// A person's check that a lone `join` or tuple has allowed, and that subtracts one which it has denied.
@@ -107,20 +120,10 @@ impl Scene<'_> {
         let now_ms = self.after.world.now_ms;
         let are_at_stake = self.product.pin.may_end_sessions(&ops, now_ms);
         let losers = self.product.pin.losers(&ops, now_ms);
-        let alters_rules = changes.iter().any(|it| {
-            matches!(
-                it,
-                Change::DefineRole { .. }
-                    | Change::DeleteStore(_)
-                    | Change::WriteModel(..)
-                    | Change::RetireModel(_)
-                    | Change::BindGroups { .. }
-            )
-        });
         for check in self.lost().filter(|&it| is_of_person(it)) {
             ensure!(are_at_stake, "it has taken {check}, and no session is at stake");
             let person = check.subject().entity.plain().as_str().to_lowercase();
-            let is_counted = alters_rules || losers.as_ref().is_none_or(|it| it.contains(&person));
+            let is_counted = losers.as_ref().is_none_or(|it| it.contains(&person));
             ensure!(is_counted, "it has taken {check}, and counts only the sessions of {losers:?}");
         }
         Ok(())

@@ -6,14 +6,13 @@ use anyhow::{Context, Result, ensure};
 use inforce_api::{EnrolmentRequest, MAX_SERVERS, Reason, RevokeServerRequest, ScopeRequest};
 use inforce_enrol::{Server, Token};
 use inforce_protocol::{CacheName, NodeAddress};
-use jiff::Timestamp;
 use serde_json::json;
 
 use super::scope::ScopeFlags;
 use crate::connection::{Connection, read};
 use crate::failure::BadInput;
 use crate::output::{Output, count};
-use crate::times;
+use crate::times::When;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -44,8 +43,8 @@ pub(crate) struct Tokens {
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// When they stop working: after a time such as 2h, or at one in RFC 3339. At most 7 days.
-    #[arg(long, value_name = "WHEN", default_value = "24h", value_parser = times::future)]
-    expires: Timestamp,
+    #[arg(long, value_name = "WHEN", default_value = "24h")]
+    expires: When,
     #[command(flatten)]
     scope: ScopeFlags,
     /// Let these servers have holds, for whose sessions a revocation waits.
@@ -136,9 +135,10 @@ async fn revoke_server(args: RevokeServer, output: Output) -> Result<()> {
 }
 
 async fn tokens(args: Tokens, output: Output) -> Result<()> {
-    let Tokens { names, out, expires: expires_at, scope, holds, reason, connection } = args;
+    let Tokens { names, out, expires, scope, holds, reason, connection } = args;
     let scope = scope.spec();
     let client = connection.client()?;
+    let expires_at = expires.ahead(&client).await?;
     let unwritable = || format!("cannot write to {}", out.display());
     inforce_files::create_dir(&out).with_context(unwritable)?;
     for servers in names.chunks(MAX_SERVERS).map(<[_]>::to_vec) {

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail};
 use inforce_api::client::Client;
-use inforce_api::{Change, Name, NameKind, NamesQuery, PageSize, PermissionsQuery, WriteRequest};
+use inforce_api::{
+    AuditEntry, AuditOutcome, AuditQuery, Change, Effect, FactKind, Name, NameKind, NamesQuery,
+    PageSize, PermissionsQuery, WriteRequest,
+};
 
 /// A dry run of this many joins is a small request.
 const TRIED_AT_ONCE: usize = 500;
@@ -27,10 +30,13 @@ impl Memberships {
         }
     }
 
-    /// Fails if somebody would be new to a group that is in use in the cluster.
+    /// Fails if somebody would be new to a group that is in use in the cluster, or has lost a member there.
     pub(super) async fn ensure_they_grant_nothing(&self, client: &Client) -> Result<()> {
         for (group, members) in self.members.iter().filter(|_| self.is_of_bound_store) {
-            if !has_plain_facts(client, group).await? && !may_have_access(client, group).await? {
+            if !has_plain_facts(client, group).await?
+                && !may_have_access(client, group).await?
+                && !has_lost_a_member(client, group).await?
+            {
                 continue;
             }
             for members in members.chunks(TRIED_AT_ONCE) {
@@ -73,6 +79,27 @@ async fn may_have_access(client: &Client, group: &Name) -> Result<bool> {
         query.after = page.next;
         if has_rows || query.after.is_none() {
             return Ok(has_rows);
+        }
+    }
+}
+
+/// An application's rows may name a group that no fact mentions any more. Only the trail remembers it.
+async fn has_lost_a_member(client: &Client, group: &Name) -> Result<bool> {
+    let is_leave = |it: &Change| matches!(it, Change::Leave { group: left, .. } if left == group);
+    let is_loss = |it: &Effect| {
+        !it.added && it.fact == FactKind::Membership && it.names.last() == Some(group)
+    };
+    let removes = |entry: &AuditEntry| match &entry.effects {
+        Some(effects) => effects.iter().any(is_loss),
+        None => entry.outcome == AuditOutcome::Applied && entry.changes.iter().any(is_leave),
+    };
+    let mut query = AuditQuery { subject: Some(group.clone()), ..AuditQuery::default() };
+    loop {
+        let page = client.audit(&query).await?;
+        let has_lost = page.entries.iter().any(removes);
+        query.after = page.next;
+        if has_lost || query.after.is_none() {
+            return Ok(has_lost);
         }
     }
 }

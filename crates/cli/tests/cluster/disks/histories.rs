@@ -469,3 +469,23 @@ async fn a_new_cluster_does_not_replace_one_that_is_founded_just_after_it() {
     server.start().unwrap();
     advised_amendment(&cluster, 1).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "the trail does not show the excuse")]
+async fn known_issue_an_excuse_is_not_in_the_audit_trail() {
+    let cluster = Cluster::start(0).await;
+    let nodes = cluster.nodes();
+    cluster.write([reader("ana").grant()]).await;
+    cluster.wait_for_node(1).await.unwrap();
+    nodes.iter().for_each(|node| node.kill());
+    nodes[0].wipe().unwrap();
+    nodes[..2].iter().for_each(|node| node.start().unwrap());
+
+    waits_for(&cluster, 0, "node-3").await;
+    excuse(&cluster, "node-3 --force").run().await.succeeded();
+    cluster.write([reader("newcomer").grant()]).await;
+    let trail = cluster.client.audit(&inforce_api::AuditQuery::default()).await.unwrap();
+    let trail = serde_json::to_string(&trail).unwrap();
+    assert!(trail.contains("newcomer"), "{trail}");
+    assert!(trail.contains("excuse"), "the trail does not show the excuse: {trail}");
+}

@@ -313,3 +313,34 @@ async fn a_checkpoint_of_another_scope_is_never_brought_up_to_date() {
     cluster.wait_for_servers(&cluster.servers()).await.unwrap();
     assert_eq!(answers(&scoped).await, ["allow", OUT, OUT]);
 }
+
+#[tokio::test]
+async fn a_relay_says_that_it_has_skipped_the_log_from_before_its_own_scope() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.sites = 1;
+        config.relays_per_site = 1;
+    })
+    .await;
+    let relay = &cluster.relays()[0];
+    let server = cluster.plan_server(&cluster.config().server).unwrap();
+    cluster.add_two_teams().await;
+    cluster.scope("server-1 --stores cafe").await;
+    let head = cluster.snapshot_for(&server.tls).await.1.unwrap();
+    cluster.scope("relay-1 --relays --stores cafe,ehr").await;
+    let before = head.history.position().0;
+    eventually("it has loaded afresh", async || metric(relay, "region_position").await > before)
+        .await;
+
+    let address = relay.address.to_string();
+    let name = relay.name.parse().unwrap();
+    let mut link =
+        dialer(&server.tls).dial_relay(name, relay.site, &address, Purpose::Lease).await.unwrap();
+    link.send(&report(&head, head.history.mark())).await.unwrap();
+    loop {
+        match link.receive_within(TIMEOUT).await.unwrap() {
+            FromRelay::Grant(_) | FromRelay::Records(_) => {}
+            said => return assert_eq!(said, FromRelay::Skipped),
+        }
+    }
+}

@@ -2,10 +2,10 @@
 
 use std::time::Instant;
 
-use inforce_api::HoldReason;
 use inforce_faults::Flow;
+use serde_json::json;
 
-use super::{change, cluster, counts, hold, run, start_agent, write};
+use super::{await_metric, change, cluster, counts, hold, left_over, run, start_agent, write};
 use crate::harness::eventually;
 
 #[tokio::test]
@@ -53,30 +53,35 @@ async fn an_agent_that_has_stopped_is_unheard_only_if_it_left_a_session_open() {
     }
 }
 
+/// The manual advises a repeat after a server was unheard.
 #[tokio::test]
-async fn a_session_outlives_the_reload_of_its_servers_relays() {
-    let cluster = cluster(1, 1).await;
-    run(&cluster, &["store create cafe", "store create ehr", "store create lab"]).await;
-    run(&cluster, &["cert scope server-1 --stores cafe --grants"]).await;
-    let mut rounds = (0..).zip(["cafe,ehr", "cafe,lab"].into_iter().cycle());
-    let mut spared_in_a_row = 0;
-    eventually("the server has its links to the nodes, and those answer in time", async || {
-        let (round, stores) = rounds.next().unwrap();
-        let name = format!("user-{round}");
-        write(&cluster, 0, &format!("in-{name}"), change("grant", &name)).await;
-        eventually("it follows a relay", async || {
-            let caches = cluster.client.status().await.unwrap().caches;
-            caches.iter().any(|it| it.relay.starts_with("relay"))
-        })
-        .await;
-        let session = hold(&cluster, 0, &format!("{name} read ward/4")).await;
-        let line = format!("cert scope relay-1 relay-2 --relays --stores {stores} --grants");
-        run(&cluster, &[&line]).await;
-        let (fired, revoked) =
-            tokio::join!(write(&cluster, 0, &name, change("revoke", &name)), session.obey());
-        let is_spared = revoked == (fired["position"].as_u64().unwrap(), HoldReason::Denied);
-        spared_in_a_row = if is_spared { spared_in_a_row + 1 } else { 0 };
-        spared_in_a_row == 2
-    })
-    .await;
+async fn a_repeat_counts_the_stuck_session_although_it_does_not_spell_its_subject() {
+    let role = |action| json!({"op": "define_role", "role": "carer", "actions": [action]});
+    for removal in [role("write"), json!({"op": "suspend", "subject": "employee/ana"})] {
+        let cluster = cluster(1, 0).await;
+        write(&cluster, 0, "role", role("read")).await;
+        run(&cluster, &["grant ana carer ward/4"]).await;
+        let mut held = "ana read ward/4";
+        if removal["op"] == "suspend" {
+            let users = json!({"reader": {"directly_related_user_types": [{"type": "employee"}]}});
+            let chart = json!({"type": "chart", "relations": {"reader": {"this": {}}}, "metadata": {"relations": users}});
+            let model =
+                json!({"schema_version": "1.1", "type_definitions": [{"type": "employee"}, chart]});
+            run(&cluster, &["store create ehr"]).await;
+            write(
+                &cluster,
+                0,
+                "model",
+                json!({"op": "write_model", "store": "ehr", "definition": model}),
+            )
+            .await;
+            run(&cluster, &["grant employee:ana reader chart:1 --store ehr"]).await;
+            held = "employee:ana reader chart:1 ehr";
+        }
+        let _stuck = hold(&cluster, 0, held).await;
+        assert_eq!(write(&cluster, 0, "first", removal.clone()).await["holds"]["unconfirmed"], 1);
+        await_metric(&cluster, "holds_unconfirmed_total 1").await;
+        let repeat = write(&cluster, 0, "second", removal).await;
+        assert_eq!((&repeat["holds"], &repeat["verdict"]), (&left_over(1), &json!("unverified")));
+    }
 }

@@ -6,12 +6,13 @@ use foldhash::HashSet;
 use inforce_api::Finding;
 use inforce_index::relate::Scope;
 use inforce_index::{Edge, Id, Relation, Space};
-use inforce_model::{Leaf, Loss, Object, Reader, Readers, Tuple, User};
+use inforce_model::{Leaf, Loss, Object, Reader, Readers, Tuple, User, WILDCARD, fold_case};
 
 use super::members::members;
 use super::pinned::Effect;
 use super::ways::Ways;
 use super::{Checked, Judge, Unchecked, check, relation_of, unchecked_if};
+use crate::case::people::{is_person, unstored_spellings};
 use crate::reads::from_user;
 use crate::receipt::barriers::NAMING;
 use crate::receipt::overlay::Overlay;
@@ -551,8 +552,49 @@ impl Judge<'_> {
                 self.report(change, model, checked, |it| &mut it.now_allowed);
                 self.receipt.unverified.extend((!inquiry.is_mere_block).then_some(change));
             }
+            (true, true)
+                if fate == Fate::Removed
+                    && !inquiry.is_mere_block
+                    && self.lets_in_unmentioned(inquiry, question)? =>
+            {
+                self.receipt.unverified.push(change);
+            }
             (true, _) => return Ok(Some(checked)),
         }
         Ok(None)
+    }
+
+    /// Reports it, and says so, if the request has allowed `question` under a spelling of its user that no
+    /// fact mentions. That has what `user:*` gives and all her blocks, but none of her other ways in.
+    fn lets_in_unmentioned(
+        &mut self,
+        Inquiry { change, model, scope, .. }: Inquiry<'_>,
+        question: Tuple<'_>,
+    ) -> Result<bool, Unchecked> {
+        let Some(id) = self.unmentioned_spelling(question.user) else { return Ok(false) };
+        let user = User { object: Object { kind: "user", id: &id }, relation: None };
+        let question = Tuple { user, ..question };
+        let checked = check(self.state, scope, question)?;
+        let is_gain = checked.allowed && !check(self.before, scope, question)?.allowed;
+        if is_gain {
+            self.report(change, model, checked, |it| &mut it.now_allowed);
+        }
+        Ok(is_gain)
+    }
+
+    fn unmentioned_spelling(&self, User { object, .. }: User<'_>) -> Option<String> {
+        let state = self.state;
+        state.known(Space::Subject, WILDCARD)?;
+        (object.kind == "user" && is_person(state.before, object.id)).then_some(())?;
+        let folded = fold_case(object.id);
+        // In capitals as a whole, and then from each later letter on.
+        let in_capitals = folded
+            .char_indices()
+            .map(|(at, _)| folded[..at].to_owned() + &folded[at..].to_uppercase());
+        let mut spellings =
+            unstored_spellings(state.before, object.id).into_iter().chain(in_capitals);
+        spellings.find(|it| {
+            it != object.id && fold_case(it) == folded && state.known(Space::Subject, it).is_none()
+        })
     }
 }

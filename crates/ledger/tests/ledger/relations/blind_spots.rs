@@ -264,6 +264,32 @@ fn deleting_a_permission_that_the_model_only_subtracts_is_unverified() {
     assert!(!(passes && signs), "verified, although it let her sign");
 }
 
+/// Here `excluded` is a permission too, such as to be let off night duty.
+#[test]
+#[should_panic(expected = "the relation's name has decided the verdict")]
+fn known_issue_deleting_a_permission_that_is_named_like_a_block_is_verified() {
+    let [author, excluded] = ["author", "excluded"].map(|relation| {
+        let rules =
+            [format!("chart#{relation}: [user]"), format!("chart#signer: treats but {relation}")];
+        let tuple = format!("user:ana {relation} chart:1");
+        let mut node = clinic(&[&rules[0], &rules[1]], &["user:ana treats chart:1", &tuple]);
+        let passes = is_verified(&mut node, change("delete_tuple", &tuple));
+        assert_eq!(node.check("user:ana signer chart:1"), Ok(true));
+        passes
+    });
+    assert_eq!(author, excluded, "the relation's name has decided the verdict");
+}
+
+#[test]
+#[should_panic(expected = "a sound removal is not verified")]
+fn known_issue_a_deactivation_by_hand_spoils_later_removals() {
+    let mut node = clinic(&[], &["user:bo treats chart:1", "user:bo treats chart:2"]);
+    assert!(is_verified(&mut node, change("delete_tuple", "user:bo treats chart:1")));
+    node.send(json!([{"op": "join", "subject": "bo", "group": DEACTIVATED}])).unwrap();
+    let passes = is_verified(&mut node, change("delete_tuple", "user:bo treats chart:2"));
+    assert!(passes, "a sound removal is not verified");
+}
+
 #[test]
 fn deleting_a_subtracted_relation_that_also_gives_a_permission_is_unverified() {
     let tuples = ["user:ana treats chart:1", "user:ana author chart:1"];

@@ -213,10 +213,10 @@ fn whatever_leads_to_a_suspension_or_a_block_answers_for_open_sessions() {
         (join("bo", "group/night"), false, Some(&[])),
         (change("write_tuple", "user:bo listed team:1"), true, Some(&["bo"])),
         (change("write_tuple", "user:bo listed team:2"), false, Some(&[])),
-        (of_store("bind_groups", "member"), true, Some(&[])),
-        (of_store("supply", "chart#ward"), true, Some(&[])),
-        (json!({"op": "add_people", "users": ["Bo"]}), true, Some(&[])),
-        (json!({"op": "create_store", "name": "s", "allow_same_name": true}), true, Some(&[])),
+        (of_store("bind_groups", "member"), true, None),
+        (of_store("supply", "chart#ward"), true, None),
+        (json!({"op": "add_people", "users": ["Bo"]}), true, None),
+        (json!({"op": "create_store", "name": "s", "allow_same_name": true}), true, None),
         (json!({"op": "create_store", "name": "t"}), false, Some(&[])),
     ];
     for (change, are_at_stake, losers) in cases {
@@ -256,4 +256,19 @@ fn known_issue_a_new_condition_puts_no_session_at_stake() {
     let are_at_stake =
         node.ledger.pin().may_end_sessions(&Request::new(&request, "root").changes, 0);
     assert!(are_at_stake, "an unheard server would not spoil the verdict");
+}
+
+#[test]
+fn letting_in_only_a_spelling_that_no_fact_mentions_is_unverified() {
+    let model = Model::parse(&[&CLINIC[..], &["chart#treats: [user:*]"]].concat()).json();
+    for [stored, other] in [["Bo", "bo"], ["bo", "Bo"]] {
+        let mut node = clinic(&model, &["team:1#member blocked chart:1", "user:* treats chart:1"]);
+        node.send(json!([{"op": "add_people", "users": [stored]}])).unwrap();
+        let tuples = ["listed team:1", "owner chart:1"].map(|it| format!("user:{stored} {it}"));
+        node.write(&tuples).unwrap();
+        let question = format!("user:{other} reader chart:1");
+        assert_eq!(node.check(&question), Ok(false));
+        let receipt = node.receipt(json!([change("delete_tuple", &tuples[0])]));
+        assert_eq!((receipt.verdict(), node.check(&question)), (Unverified, Ok(true)), "{stored}");
+    }
 }
