@@ -6,4 +6,4 @@ State: open.
 
 **Cause.** Checks read such names with `parse_known`. Receipts and lists use the strict `parse`, and take a failure for nobody.
 
-**Fix.** [One is begun](../attempts/guests-in-receipts.patch), and not finished. No test shows the bug.
+**Fix.** Stored names are read with a parser that accepts whatever a provider may store.

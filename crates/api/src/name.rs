@@ -147,9 +147,9 @@ text! {
 }
 
 impl Name {
-    /// Its [`spellings`](inforce_model::spellings), itself first.
+    /// Its [`spellings`](inforce_model::known_spellings), itself first.
     pub fn spellings(&self) -> Vec<Self> {
-        inforce_model::spellings(self).map(|name| Self(name.into())).collect()
+        inforce_model::known_spellings(self).map(|name| Self(name.into())).collect()
     }
 }
 

@@ -4,11 +4,20 @@
 //! and each entry of a list must pass a check. Such a name counts only if `is_known` finds its subject,
 //! since any other is more likely a mistake. A guest always counts, and so is denied once she has left.
 
-use crate::syntax::{MAX_OBJECT_BYTES, is_relation};
+use std::borrow::Cow;
+
+use crate::syntax::{MAX_OBJECT_BYTES, is_relation, spellings_by};
 use crate::{Malformed, Object, Tuple, User, WILDCARD};
 
 /// Entra puts this in the principal name of each guest.
 const GUEST_MARK: &str = "#ext#";
+
+/// [`spellings`](crate::spellings), for lists, searches and receipts: it also pairs `user:Bo Li` with
+/// `Bo Li`, and a guest's two names. Any other `#` or `:` would make the pair ambiguous.
+pub fn known_spellings(name: &str) -> impl Iterator<Item = Cow<'_, str>> {
+    let is_plain = |it: &str| !(it.is_empty() || it.ends_with('/') || it.contains(['#', ':']));
+    spellings_by(name, move |text| Object::parse_known(text, &is_plain))
+}
 
 impl<'a> Object<'a> {
     /// [`parse`](Self::parse), for a question.

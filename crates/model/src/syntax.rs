@@ -132,11 +132,19 @@ impl<'a> Object<'a> {
 /// The spellings that a name covers in a lock-out, a list or a search: itself, and then its other
 /// one, if it has one. So `user:ana` and `ana` cover each other, as do `patient:17` and `patient/17`.
 pub fn spellings(name: &str) -> impl Iterator<Item = Cow<'_, str>> {
-    let as_subject = Object::parse(name).map(|object| object.subject().to_string());
+    spellings_by(name, |text| Object::parse(text))
+}
+
+/// The same, for the objects that `parse` reads.
+pub(crate) fn spellings_by(
+    name: &str,
+    parse: impl Fn(&str) -> Option<Object<'_>>,
+) -> impl Iterator<Item = Cow<'_, str>> {
+    let as_subject = parse(name).map(|object| object.subject().to_string());
     let as_object = || {
         let (kind, id) = name.split_once('/').unwrap_or((USER, name));
         let object = Object { kind, id }.to_string();
-        Object::parse(&object).is_some_and(|it| *it.subject() == *name).then_some(object)
+        parse(&object).is_some_and(|it| *it.subject() == *name).then_some(object)
     };
     std::iter::once(Cow::Borrowed(name)).chain(as_subject.or_else(as_object).map(Cow::Owned))
 }

@@ -17,7 +17,7 @@ use super::subjects;
 use crate::batch::Batch;
 use crate::reads::name_of;
 use crate::stage::Touch;
-use crate::{Error, Ledger, Pin};
+use crate::{Error, Ledger, Pin, fold_case};
 
 /// Whether `name` is some spelling of a person.
 pub(crate) fn is_person(view: View<'_>, name: &str) -> bool {
@@ -39,6 +39,19 @@ pub(crate) fn others_of(view: View<'_>, subject: Id) -> Vec<Id> {
 /// The provider's spelling of the person `name` and the folded one, if no fact mentions them.
 pub(crate) fn unstored_spellings(view: View<'_>, name: &str) -> Vec<String> {
     intact(people::unstored_spellings(&view, name))
+}
+
+/// Some other spellings of `name`, if it is a person, among which to seek one that nothing mentions.
+pub(crate) fn possible_spellings(view: View<'_>, name: &str) -> impl Iterator<Item = String> {
+    let folded = fold_case(name);
+    let letters = if is_person(view, name) { 0..folded.len() } else { 0..0 };
+    // In capitals as a whole, and then from each later letter on.
+    let in_capitals = letters.filter_map(move |at| {
+        let (start, rest) = folded.split_at_checked(at)?;
+        Some(start.to_owned() + &rest.to_uppercase())
+    });
+    let all = unstored_spellings(view, name).into_iter().chain(in_capitals);
+    all.filter(move |it| it != name && fold_case(it) == fold_case(name))
 }
 
 /// What the record of a person lacks, if `subject` is about to get this `name`.

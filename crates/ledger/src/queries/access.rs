@@ -9,7 +9,7 @@ use inforce_api::{
 };
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_index::{Space, View};
-use inforce_model::{Tuple, User};
+use inforce_model::User;
 
 use super::long_lists::{ListId, Paging};
 use super::smallest::cut;
@@ -190,7 +190,7 @@ impl Pager<'_> {
     }
 
     fn decide(&self, scope: Scope<'_>, check: &Grant) -> Result<bool, Unanswerable> {
-        let question = Tuple::parse(&check.subject, &check.action, &check.resource)?;
+        let question = self.pin.question([&check.subject, &check.action, &check.resource])?;
         self.pin.relates(scope, question, &mut ())
     }
 

@@ -5,7 +5,7 @@
 //! The same goes for every spelling of a provider's user.
 
 use inforce_index::{Edge, Id, Relation, Space};
-use inforce_model::spellings;
+use inforce_model::known_spellings;
 
 use super::claims::Intent;
 use super::overlay::Overlay;
@@ -27,7 +27,8 @@ pub(super) fn respelled(state: &Overlay<'_>, op: &Op<'_>) -> Vec<Intent> {
         pairs.map(|[below, above]| Intent::Outside { space, below, above }).collect()
     };
     let uncovered = |name| {
-        let other = spellings(name).nth(1).filter(|other| covered(name).all(|it| it != *other))?;
+        let other =
+            known_spellings(name).nth(1).filter(|other| covered(name).all(|it| it != *other))?;
         state.known(Space::Subject, &other)
     };
     match *op {
@@ -73,7 +74,7 @@ fn other_cases(state: &Overlay<'_>, name: &str) -> Vec<Id> {
     let id = |name: &str| state.known(Space::Subject, name);
     let own = also_covered(name).and_then(|it| id(&it)).or_else(|| id(name));
     let others = own.into_iter().flat_map(|it| state.other_spellings(it));
-    let others = others.filter(|&other| spellings(name).all(|it| id(&it) != Some(other)));
+    let others = others.filter(|&other| known_spellings(name).all(|it| id(&it) != Some(other)));
     others.take(MAX_CASES + 1).collect()
 }
 
@@ -85,7 +86,7 @@ fn other_pairs(
     cases: &[Id],
     second: (Space, &str),
 ) -> Vec<[Id; 2]> {
-    let other = |(space, name)| state.known(space, &spellings(name).nth(1)?);
+    let other = |(space, name)| state.known(space, &known_spellings(name).nth(1)?);
     let others = [first, second].map(other);
     if others == [None; 2] && cases.is_empty() {
         return Vec::new();

@@ -230,8 +230,7 @@ impl<'a> Judge<'a> {
         let state = self.state;
         let name = state.name(Space::Subject, subject);
         let Some(TypedId { kind, id }) = TypedId::of_subject(&name) else { return Ok(()) };
-        let text = format!("{kind}:{id}");
-        let Ok(user @ User { relation: None, .. }) = User::parse(&text) else { return Ok(()) };
+        let user = User { object: Object { kind, id }, relation: None };
         let everybody = state.known(Space::Subject, &Object { kind, id: "*" }.subject());
         let Some(everybody) = everybody.filter(|_| self.paths.locking_out(subject).is_none())
         else {
@@ -243,7 +242,10 @@ impl<'a> Judge<'a> {
             let Some(store) = state.stores.by_id.get(&marks.store) else { continue };
             let mut is_allowed = false;
             let judged = self.under_models(change, store, |judge, scope, model| {
-                let Some(readers) = judge.readers(model, tuple.to, None)? else { return Ok(()) };
+                let readers = judge.readers(model, tuple.to, None)?;
+                let Some(readers) = readers.filter(|_| model.can_name(user.object)) else {
+                    return Ok(());
+                };
                 unchecked_if(marks.can_deny && !marks.can_grant)?;
                 let spelling = spelling(state, tuple);
                 let object = spelling.tuple().object;
@@ -356,6 +358,11 @@ fn check<'q>(
     let mut prover = Prover::default();
     let allowed = relate::check(source, scope, question, &mut prover).map_err(|_| Unchecked)?;
     Ok(Checked { store: scope.store, question, allowed, prover })
+}
+
+/// Tells `parse_known` which subjects there are, so that a receipt reads names as a check does.
+fn subjects_of(state: &Overlay<'_>) -> impl Fn(&str) -> bool {
+    move |name| state.known(Space::Subject, name).is_some()
 }
 
 fn relation_of(model: &Model, definition: usize) -> &str {

@@ -16,7 +16,7 @@ use inforce_model::{Malformed, Object, Tuple, User, WILDCARD, fold_case};
 
 use self::graph::Graph;
 use self::walk::Sign;
-use crate::case::people::{is_person, others_of, unstored_spellings};
+use crate::case::people::{is_person, others_of, possible_spellings, unstored_spellings};
 use crate::{Model, Pin};
 
 /// The most objects or users of one list.
@@ -144,22 +144,47 @@ impl Lister<'_> {
         }
         if !ids.allowed.iter().any(|id| id == WILDCARD) {
             ids.excluded.clear();
+        } else if wanted.kind == "user" && wanted.relation.is_none() {
+            self.exclude_spellings(&mut ids, relation, object)?;
         }
-        let are_users = wanted.kind == "user" && wanted.relation.is_none();
-        let people = ids.excluded.iter().filter(|_| are_users);
-        let view = self.pin.index.view();
-        for id in BTreeSet::from_iter(people.flat_map(|it| unstored_spellings(view, it))) {
-            let user = User { object: Object { kind: wanted.kind, id: &id }, relation: None };
-            if !self.allows(Tuple { user, relation, object })? {
-                ids.excluded.push(id);
-            }
-        }
-        let people = ids.excluded.iter().filter(|it| are_users && is_person(view, it));
-        let people = BTreeSet::from_iter(people.map(|it| fold_case(it).into_owned()));
-        ids.excluded_in_any_case = Vec::from_iter(people);
         ids.allowed.sort_unstable();
         ids.excluded.sort_unstable();
         (ids.excluded.len() <= MAX_LISTED).then_some(ids).ok_or(ListError::TooLong)
+    }
+
+    /// Takes from the wildcard the denied spellings that no fact mentions. Those have all of a person's
+    /// blocks and none of her other ways in, so she may be listed herself.
+    fn exclude_spellings(
+        &self,
+        ids: &mut UserIds,
+        relation: &str,
+        object: Object<'_>,
+    ) -> Result<(), ListError> {
+        let view = self.pin.index.view();
+        let allows = |id: &str| {
+            let user = User { object: Object { kind: "user", id }, relation: None };
+            self.allows(Tuple { user, relation, object })
+        };
+        let mut people = Vec::from_iter(ids.excluded.iter().filter(|it| is_person(view, it)));
+        let listed = BTreeSet::from_iter(&ids.allowed);
+        for &id in &listed {
+            if let Some(other) = possible_spellings(view, id).find(|it| !listed.contains(it))
+                && !allows(&other)?
+            {
+                people.push(id);
+            }
+        }
+        let mut folded = BTreeSet::from_iter(people.iter().map(|it| fold_case(it).into_owned()));
+        let unstored =
+            BTreeSet::from_iter(people.iter().flat_map(|it| unstored_spellings(view, it)));
+        for id in unstored {
+            if !allows(&id)? {
+                folded.insert(fold_case(&id).into_owned());
+                ids.excluded.push(id);
+            }
+        }
+        ids.excluded_in_any_case = Vec::from_iter(folded);
+        Ok(())
     }
 
     /// The spellings that are not among the sorted `candidates`, and that their blocks would reach.

@@ -5,12 +5,22 @@ use std::ops::Bound::{Excluded, Unbounded};
 use inforce_api::{HeldTuple, ListedTuple, StoreInfo, StoreName, StoresPage, StoresQuery, time};
 use inforce_index::relate::{self, Recorder, Scope, Stop, Terms, Unanswerable};
 use inforce_index::{Edge, Id, Relation, Space};
-use inforce_model::{Tuple, TupleCondition};
+use inforce_model::{Object, Tuple, TupleCondition};
 
 use super::proof::spelling;
-use super::{Store, StoredTuple};
+use super::{Model, Store, StoredTuple};
 use crate::Pin;
 use crate::reads::{from_user, prefetched};
+
+impl Model {
+    /// Whether a check can name `object`, which the state has, even if no tuple could. A typed name
+    /// such as `user:ana` stands for its own object, and is not also the id of a user.
+    pub(crate) fn can_name(&self, object: Object<'_>) -> bool {
+        let is_type = |(kind, _)| self.plan().definition(kind).is_some();
+        !(object.kind == "user" && object.id.split_once(':').is_some_and(is_type))
+            && Object::parse_known(&object.to_string(), &|_| true) == Some(object)
+    }
+}
 
 impl Pin {
     /// The store that answers to this id or name.

@@ -9,6 +9,7 @@ mod conditions;
 mod diffs;
 mod emergencies;
 mod filters;
+mod guests;
 mod hostile;
 mod lineage;
 mod lists;

@@ -3,14 +3,14 @@
 use std::rc::Rc;
 
 use foldhash::HashMap;
-use inforce_api::{Change, Finding, Name};
+use inforce_api::{Change, Finding, Name, TypedId};
 use inforce_index::Space;
 use inforce_index::relate::plan::{self, ModelNumber};
 use inforce_index::relate::{self, Scope, Stop, Unanswerable};
-use inforce_model::{Object, Tuple, User, spellings};
+use inforce_model::{Object, Tuple};
 
-use super::{Judge, Unchecked, check, unchecked_if};
-use crate::stores::{Home, Store};
+use super::{Judge, Unchecked, check, subjects_of, unchecked_if};
+use crate::stores::{Home, Model, Store};
 use crate::{Op, Triple};
 
 /// Among more stores than this, only names that look like a tuple's are worth the search.
@@ -66,10 +66,12 @@ impl<'a> Judge<'a> {
         grant: Triple<'_>,
     ) -> Result<(), Unchecked> {
         unchecked_if(!self.state.step())?;
-        let user = spellings(grant.subject).find(|it| User::parse(it).is_ok());
-        let object = spellings(grant.resource).find(|it| Object::parse(it).is_some());
-        let Some((user, object)) = user.zip(object) else { return Ok(()) };
-        let Ok(question) = Tuple::parse(&user, grant.action, &object) else { return Ok(()) };
+        let model = store.model(None).expect("it has the relation");
+        let is_known = &subjects_of(self.state);
+        let [user, object] =
+            [grant.subject, grant.resource].map(|it| in_checks(model, it, is_known));
+        let question = Tuple::parse_known([&user, grant.action, &object], is_known);
+        let Ok(question) = question else { return Ok(()) };
         let scope = Scope::new(&store.id);
         if let Ok(false)
         | Err(Stop::Unanswerable(Unanswerable::UnknownUser | Unanswerable::UnknownRelation)) =
@@ -77,7 +79,6 @@ impl<'a> Judge<'a> {
         {
             return self.expect_older_denial(change, store, question);
         }
-        let model = store.model(None).expect("it has the relation");
         let finding = self.finding(change, model, check(self.state, scope, question)?);
         let store = finding.check.is_some().then(|| self.state.stores.name_for(store));
         self.receipt.still_allowed.push(Finding { store, ..finding });
@@ -89,7 +90,7 @@ impl<'a> Judge<'a> {
     fn is_meant_for(&mut self, store: &Store, change: u32, grant: Triple<'_>) -> Option<()> {
         let state = self.state;
         let Triple { subject, action, resource } = state.step().then_some(grant)?;
-        let tuple = Tuple::parse(subject, action, resource).ok()?;
+        let tuple = Tuple::parse_known([subject, action, resource], &subjects_of(state)).ok()?;
         let label = store.label(state.before, &tuple.label())?;
         let edge = Home::of(tuple, label).edge(|it| state.known(Space::Subject, it));
         if edge.is_some_and(|it| state.contains(it)) {
@@ -103,4 +104,12 @@ impl<'a> Judge<'a> {
             .extend(state.stores.label_in(store, label).is_block().then_some(change));
         Some(())
     }
+}
+
+/// How a check under `model` spells `name`: as the object that this subject is, or else as it stands.
+fn in_checks(model: &Model, name: &str, is_known: &dyn Fn(&str) -> bool) -> String {
+    let object = TypedId::of_subject(name).map(|TypedId { kind, id }| Object { kind, id });
+    let is_read = |it: &Object<'_>| Object::parse_known(&it.to_string(), is_known).is_some();
+    let object = object.filter(|it| is_read(it) && model.can_name(*it));
+    object.map_or_else(|| name.to_owned(), |it| it.to_string())
 }

@@ -6,13 +6,13 @@ use foldhash::HashSet;
 use inforce_api::Finding;
 use inforce_index::relate::Scope;
 use inforce_index::{Edge, Id, Relation, Space};
-use inforce_model::{Leaf, Loss, Object, Reader, Readers, Tuple, User, WILDCARD, fold_case};
+use inforce_model::{Leaf, Loss, Object, Reader, Readers, Tuple, User, WILDCARD};
 
 use super::members::members;
 use super::pinned::Effect;
 use super::ways::Ways;
-use super::{Checked, Judge, Unchecked, check, relation_of, unchecked_if};
-use crate::case::people::{is_person, unstored_spellings};
+use super::{Checked, Judge, Unchecked, check, relation_of, subjects_of, unchecked_if};
+use crate::case::people::possible_spellings;
 use crate::reads::from_user;
 use crate::receipt::barriers::NAMING;
 use crate::receipt::overlay::Overlay;
@@ -263,7 +263,8 @@ impl Judge<'_> {
         let new_links = Vec::from_iter(new_links.map(|it| spelling(self.state, it)));
         let mut is_doubtful = false;
         for member in members(linked, model, target, tuple.from)? {
-            let user = User::parse(&member).map_err(|_| Unchecked)?;
+            let user =
+                User::parse_known(&member, &subjects_of(self.state)).map_err(|_| Unchecked)?;
             let is_in = |state, link: Tuple<'_>| {
                 let relation = relation_of(model, target);
                 Ok(check(state, scope, Tuple { user, relation, object: link.user.object })?.allowed)
@@ -300,7 +301,8 @@ impl Judge<'_> {
         let userset = format!("{}#{relation}", spelled.user.object.kind);
         let userset = inquiry.model.plan().definition(&userset).ok_or(Unchecked)?;
         for member in members(self.state, inquiry.model, userset, from_user(tuple).from)? {
-            let user = User::parse(&member).map_err(|_| Unchecked)?;
+            let user =
+                User::parse_known(&member, &subjects_of(self.state)).map_err(|_| Unchecked)?;
             // Whoever is in the userset only by a tombstone fails this check, yet was blocked.
             let membership = Tuple { user, relation, object: spelled.user.object };
             if inquiry.fate == Fate::Removed
@@ -585,16 +587,8 @@ impl Judge<'_> {
     fn unmentioned_spelling(&self, User { object, .. }: User<'_>) -> Option<String> {
         let state = self.state;
         state.known(Space::Subject, WILDCARD)?;
-        (object.kind == "user" && is_person(state.before, object.id)).then_some(())?;
-        let folded = fold_case(object.id);
-        // In capitals as a whole, and then from each later letter on.
-        let in_capitals = folded
-            .char_indices()
-            .map(|(at, _)| folded[..at].to_owned() + &folded[at..].to_uppercase());
-        let mut spellings =
-            unstored_spellings(state.before, object.id).into_iter().chain(in_capitals);
-        spellings.find(|it| {
-            it != object.id && fold_case(it) == folded && state.known(Space::Subject, it).is_none()
-        })
+        (object.kind == "user").then_some(())?;
+        possible_spellings(state.before, object.id)
+            .find(|it| state.known(Space::Subject, it).is_none())
     }
 }

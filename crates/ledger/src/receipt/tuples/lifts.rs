@@ -12,7 +12,7 @@ use inforce_index::{Edge, Id, Space};
 use inforce_model::{Object, Tuple, User};
 
 use super::members::members;
-use super::{Judge, Unchecked, check, relation_of, unchecked_if};
+use super::{Judge, Unchecked, check, relation_of, subjects_of, unchecked_if};
 use crate::reads::from_user;
 use crate::receipt::barriers::NAMING;
 use crate::receipt::claims::{Claim, Intent};
@@ -105,12 +105,12 @@ impl<'a> Judge<'a> {
             unchecked_if(user.is_wildcard())?;
             let people = match via {
                 Some(via) => members(self.state, model, via, from_user(tuple).from)?,
-                // A typed name such as `user:ana` has memberships that no check in a store reads.
-                None if user.object.id.contains(':') => continue,
+                None if !model.can_name(user.object) => continue,
                 None => [user.to_string()].into(),
             };
             for person in &people {
-                let user = User::parse_known(person, &|_| true).map_err(|_| Unchecked)?;
+                let user =
+                    User::parse_known(person, &subjects_of(self.state)).map_err(|_| Unchecked)?;
                 if let Some(finding) = self.gain(change, venue, &sites, user)? {
                     let are_several = self.state.stores.readers(tuple.to).nth(1).is_some();
                     let names_store = are_several && finding.check.is_some();

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use foldhash::HashSet;
 use inforce_index::{Edge, Id, Relation};
-use inforce_model::User;
 
 use super::{Unchecked, unchecked_if};
 use crate::reads::from_user;
@@ -35,9 +34,8 @@ pub(super) fn members(
             let spelling = spelling(state, tuple);
             let user = spelling.tuple().user;
             unchecked_if(user.is_wildcard())?;
-            // No check can name a member of the directory who has, say, a space in their name.
-            let name = user.relation.is_none().then(|| user.to_string());
-            members.extend(name.filter(|it| User::parse(it) == Ok(user)));
+            let is_member = user.relation.is_none() && model.can_name(user.object);
+            members.extend(is_member.then(|| user.to_string()));
             // Every label that a model follows as a link has a mirror.
             let leads_on = user.relation.is_some() || marks.mirror != Mirror::None;
             unvisited.extend(Some(from_user(tuple).from).filter(|&it| leads_on && seen.insert(it)));

@@ -16,9 +16,10 @@ use inforce_index::{Id, Space};
 use inforce_model::{Loss, Object, Suspect, Tuple, User};
 
 use super::ways::objects_for;
-use super::{Judge, Unchecked, relation_of, unchecked_if};
+use super::{Judge, Unchecked, relation_of, subjects_of, unchecked_if};
 use crate::Op;
 use crate::receipt::claims::Intent;
+use crate::receipt::overlay::Overlay;
 use crate::stores::{Model, Store};
 
 /// The work of all comparisons of rules for one receipt: about 20 ms.
@@ -66,8 +67,11 @@ fn names_of(Tuple { user, relation, object }: Tuple<'_>) -> [String; 3] {
     [user.to_string(), relation.to_owned(), object.to_string()]
 }
 
-fn question_of([user, relation, object]: &[String; 3]) -> Result<Tuple<'_>, Unchecked> {
-    Tuple::parse(user, relation, object).map_err(|_| Unchecked)
+fn question_of<'q>(
+    state: &Overlay<'_>,
+    [user, relation, object]: &'q [String; 3],
+) -> Result<Tuple<'q>, Unchecked> {
+    Tuple::parse_known([user, relation, object], &subjects_of(state)).map_err(|_| Unchecked)
 }
 
 impl Judge<'_> {
@@ -134,7 +138,9 @@ impl Judge<'_> {
                     Effect::Denial(names, block) => {
                         judge.denies(known, scope, model, names, *block)
                     }
-                    Effect::Lapse(names) => judge.agrees(scope, question_of(names)?, true),
+                    Effect::Lapse(names) => {
+                        judge.agrees(scope, question_of(judge.state, names)?, true)
+                    }
                     Effect::Beyond(user, loss) => {
                         let suspects = judge.suspects(known, store, model, *loss)?;
                         suspects
@@ -160,7 +166,7 @@ impl Judge<'_> {
         names: &[String; 3],
         block: Option<Id>,
     ) -> Result<(), Unchecked> {
-        let question = question_of(names)?;
+        let question = question_of(self.state, names)?;
         let kind = question.object.kind;
         let name = format!("{kind}#{}", question.relation);
         self.compile(older)?;
@@ -245,7 +251,7 @@ impl Judge<'_> {
         suspect: Suspect,
     ) -> Result<(), Unchecked> {
         let Suspect { definition, must_deny } = suspect;
-        let user = User::parse(user).map_err(|_| Unchecked)?;
+        let user = User::parse_known(user, &subjects_of(self.state)).map_err(|_| Unchecked)?;
         unchecked_if(self.below(older, definition)?.has_rows)?;
         let must_deny = must_deny || self.leaves(store.model(None).ok_or(Unchecked)?).is_some();
         let pinned = Scope { model: Some(&older.id), ..Scope::new(&store.id) };

@@ -10,12 +10,15 @@ use inforce_model::{Object, Plan, Tuple, User, WILDCARD, spellings};
 use super::{Lister, walk};
 use crate::queries::{End, Sorter};
 use crate::reads::prefetched;
+use crate::{Model, Pin};
 
 /// The walks ran out of time, so any candidate may be missing.
 pub(crate) struct Late;
 
 /// Where the candidates go.
 struct Candidates<'a, 's> {
+    pin: &'a Pin,
+    model: &'a Model,
     about: End,
     action: Option<&'a str>,
     sorter: &'s mut Sorter,
@@ -44,17 +47,20 @@ impl<'a> Lister<'a> {
         sorter: &mut Sorter,
     ) -> Result<Vec<String>, Late> {
         let too_long = BTreeSet::new();
-        let mut found = Candidates { about, action, sorter, too_long, texts: Default::default() };
-        let userset = User::parse(name).ok().filter(|user| user.relation.is_some());
+        let pin = self.pin;
+        let model = self.graph.model;
+        let mut found =
+            Candidates { pin, model, about, action, sorter, too_long, texts: Default::default() };
+        let is_known = &|it: &str| pin.knows_subject(it);
+        let userset = User::parse_known(name, is_known).ok().filter(|user| user.relation.is_some());
         for definition in definitions(self.graph.plan) {
             let Definition { kind, relation, .. } = definition;
             let object = match userset {
                 Some(user) if about == End::Subject && user.relation == relation => {
-                    Some(user.object.to_string()).filter(|_| user.object.kind == kind)
+                    Some(user.object).filter(|_| user.object.kind == kind)
                 }
-                _ => as_object(kind, name),
+                _ => self.as_object(kind, name),
             };
-            let object = object.as_deref().and_then(Object::parse);
             let Some(object) = object.filter(|&it| self.graph.store.may_name(it).is_ok()) else {
                 continue;
             };
@@ -75,7 +81,7 @@ impl<'a> Lister<'a> {
     ) -> BTreeSet<(&'a str, String)> {
         let is_concerned = |it: &Definition| match about {
             End::Subject => spellings(name).all(|it| self.pin.lock_out(&it).is_none()),
-            End::Resource => as_object(it.kind, name).is_some(),
+            End::Resource => self.as_object(it.kind, name).is_some(),
         };
         let lacking = definitions(self.graph.plan).filter_map(|it| {
             let relation = it.relation.filter(|&it| action.is_none_or(|only| only == it))?;
@@ -134,6 +140,18 @@ impl<'a> Lister<'a> {
         Ok(())
     }
 
+    /// The object of this type that `name` covers, if there is one.
+    fn as_object<'n>(&self, kind: &'n str, name: &'n str) -> Option<Object<'n>> {
+        let is_known = &|it: &str| self.pin.knows_subject(it);
+        let is_it = |&object: &Object<'_>| {
+            Object::parse_known(&object.to_string(), is_known).is_some()
+                && *object.subject() == *name
+                && self.graph.model.can_name(object)
+        };
+        let typed = Object::parse_known(name, is_known).filter(|it| it.kind == kind);
+        typed.or_else(|| Some(Object::of_subject(kind, name)).filter(is_it))
+    }
+
     fn names(&self, ids: impl Iterator<Item = Id>) -> impl Iterator<Item = String> {
         let ids = prefetched(self.pin.index.view(), ids, |&id| (Space::Subject, id));
         ids.filter_map(|id| self.graph.name(id))
@@ -160,9 +178,9 @@ impl<'a> Candidates<'a, '_> {
         _ = write!(subject, "{user}");
         _ = write!(resource, "{object}");
         let names = [subject.as_str(), relation, resource];
-        // No check can spell it if, for example, a group of the directory has a space in its name.
         if names.iter().all(|name| Name::check(name).is_ok())
-            && Tuple::parse(subject, relation, resource).is_ok_and(|parsed| parsed.user == user)
+            && self.pin.question(names).is_ok_and(|parsed| parsed.user == user)
+            && (!user.object.id.contains(':') || self.model.can_name(user.object))
         {
             let [other, action, own] = self.about.order(names);
             key.extend([other, "\0", action, "\0", own]);
@@ -175,13 +193,5 @@ fn definitions(plan: &Plan) -> impl Iterator<Item = Definition<'_>> {
     (0..).zip(&plan.definitions).map(|(place, definition)| match definition.name.split_once('#') {
         Some((kind, relation)) => Definition { place, kind, relation: Some(relation) },
         None => Definition { place, kind: &definition.name, relation: None },
-    })
-}
-
-/// The object of this type that `name` covers, if there is one.
-fn as_object(kind: &str, name: &str) -> Option<String> {
-    spellings(name).find_map(|subject| {
-        let object = Object::of_subject(kind, &subject).to_string();
-        Object::parse(&object).is_some_and(|it| *it.subject() == *subject).then_some(object)
     })
 }

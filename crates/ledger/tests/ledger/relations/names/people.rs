@@ -134,6 +134,31 @@ fn a_list_excludes_the_providers_spelling_and_the_folded_one() {
 }
 
 #[test]
+fn a_lists_wildcard_stands_for_no_blocked_spelling_of_somebody_who_has_another_way_in() {
+    let rules = [
+        "chart#open: [user:*]",
+        "chart#blocked: [user]",
+        "chart#on_call: [user]",
+        "chart#reader: open but blocked or on_call",
+    ];
+    for (name, excluded) in [("Ana", &["ana"][..]), ("ana", &[])] {
+        let mut node = Node::new();
+        node.model(&Model::parse(&rules).json()).unwrap();
+        add_people(&mut node, &[name.to_owned(), "bo".to_owned()]);
+        node.write(["user:* open chart:1", "user:bo on_call chart:1"]).unwrap();
+        node.write(["blocked", "on_call"].map(|it| format!("user:{name} {it} chart:1"))).unwrap();
+        assert_eq!(node.check("user:aNA reader chart:1"), Ok(false));
+        let pin = node.ledger.pin();
+        let mut lister = pin.lister(Scope::new("s"), &|| false).unwrap();
+        let ids =
+            lister.users(UserKind { kind: "user", relation: None }, "reader", "chart:1").unwrap();
+        assert_eq!(ids.allowed, ["*", name, "bo"]);
+        assert_eq!(ids.excluded, excluded);
+        assert_eq!(ids.excluded_in_any_case, ["ana"]);
+    }
+}
+
+#[test]
 #[ignore = "it only measures"]
 fn what_a_check_costs_by_the_spellings_of_its_user() {
     const USERS: usize = 50_000;
