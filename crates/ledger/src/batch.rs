@@ -146,7 +146,13 @@ enum Owner {
 }
 
 impl<'a> Batch<'a> {
-    pub(crate) fn new(view: View<'a>, names: &'a mut Names, stores: &'a mut Stores) -> Self {
+    /// An `edition` before the third counts as that, unless the field is set afterwards.
+    pub(crate) fn new(
+        view: View<'a>,
+        names: &'a mut Names,
+        stores: &'a mut Stores,
+        edition: Edition,
+    ) -> Self {
         Self {
             view,
             removals_left: stores.remains.limit,
@@ -171,7 +177,7 @@ impl<'a> Batch<'a> {
             offboarded: Vec::new(),
             changes: 0,
             mode: Mode::Apply,
-            edition: Edition::CURRENT,
+            edition: edition.max(Edition::Third),
         }
     }
 

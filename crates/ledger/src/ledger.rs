@@ -148,7 +148,7 @@ impl Ledger {
             stage: self.stage.clone(),
             watches: Watches::default(),
             fuel: None,
-            edition: Edition::CURRENT,
+            edition: self.edition.max(Edition::NAMED),
             stamp_ms: 0,
             most: self.most,
         }
@@ -276,7 +276,7 @@ impl Ledger {
             other => return Ok(Some((self.conclude(other), Delta::default()))),
         };
         let mut stores = self.stores.clone();
-        let mut batch = Batch::new(self.index.view(), &mut self.names, &mut stores);
+        let mut batch = Batch::new(self.index.view(), &mut self.names, &mut stores, self.edition);
         batch.edition = self.edition;
         let reverse = || self.reverse.pin();
         match (&request.changes[..], findings) {
@@ -313,7 +313,8 @@ impl Ledger {
         changes: &[Op<'_>],
     ) -> Result<Delta, Error> {
         self.pass(position);
-        let mut batch = Batch::new(self.index.view(), &mut self.names, &mut self.stores);
+        let mut batch =
+            Batch::new(self.index.view(), &mut self.names, &mut self.stores, self.edition);
         batch.extend(changes, unix_ms, || self.reverse.pin());
         let finished = batch.finish();
         self.publish(finished)
@@ -400,7 +401,8 @@ impl Ledger {
     /// Revokes all the grants that are due at `unix_ms`.
     pub fn expire(&mut self, position: Position, unix_ms: u64) -> Result<Delta, Error> {
         self.pass(position);
-        let mut batch = Batch::new(self.index.view(), &mut self.names, &mut self.stores);
+        let mut batch =
+            Batch::new(self.index.view(), &mut self.names, &mut self.stores, self.edition);
         batch.expire(&self.expiries, unix_ms);
         let finished = batch.finish();
         self.publish(finished)

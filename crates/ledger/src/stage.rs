@@ -244,7 +244,7 @@ impl Ledger {
         let earlier = self.index.pin();
         let (last_steps, lapsed) = ending.steps_at(unix_ms);
         let mut delta = self.stage_steps(&lapsed);
-        let mut batch = Batch::new(earlier.view(), &mut self.names, &mut self.stores);
+        let mut batch = Batch::new(earlier.view(), &mut self.names, &mut self.stores, self.edition);
         batch.resume(ending, || self.reverse.pin());
         let mut finished = batch.finish_with(&last_steps);
         delta.merge(finished.delta);
@@ -264,9 +264,10 @@ impl Ledger {
         effects.states = Some([earlier.clone(), self.index.pin()]);
         let mut stores = self.stores.clone();
         let changes = ending.changes;
+        let edition = self.edition;
         self.effects = effects.with_later(steps.len(), move || {
             let mut names = Names::default();
-            Batch::new(earlier.view(), &mut names, &mut stores).effects_of(changes, &steps)
+            Batch::new(earlier.view(), &mut names, &mut stores, edition).effects_of(changes, &steps)
         });
         Ok((outcome, delta))
     }

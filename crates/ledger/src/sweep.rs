@@ -56,7 +56,7 @@ impl Ledger {
             return self.sweep_stage();
         }
         let view = self.index.view();
-        let mut batch = Batch::new(view, &mut self.names, &mut self.stores);
+        let mut batch = Batch::new(view, &mut self.names, &mut self.stores, self.edition);
         // A pass does not see a tuple that has ended, and so must not finish while one is stored.
         // Passes come next, since a model may be waiting for one.
         if batch.stores.remains.are_left(view) {

@@ -131,7 +131,8 @@ impl Credentials {
         *self.0.cluster_version.read()
     }
 
-    /// V1: from now on, a link of an older version carries nothing, and none is made.
+    /// V1: from now on, a link of an older version carries nothing, and none is made, unless one of its
+    /// ends is a server.
     pub fn upgrade(&self, cluster_version: Version) {
         let mut known = self.0.cluster_version.write();
         *known = cluster_version.max(*known);
@@ -185,10 +186,10 @@ impl Credentials {
         if self.may_be_reverted() {
             return Err(LinkError::Io(io::Error::other("this machine may have been reverted")));
         }
-        let agreed = Purpose::agreed(tls).filter(|&(_, it)| it >= self.cluster_version());
-        let (_, version) = agreed.ok_or(LinkError::WireVersion)?;
+        let (_, version) = Purpose::agreed(tls).ok_or(LinkError::WireVersion)?;
         let peer =
             self.0.peers.lock().admit(tls.peer_certificates().unwrap_or_default(), version)?;
+        self.admit_version(&peer)?;
         Ok(Admission {
             credentials: self.clone(),
             peer,
@@ -196,6 +197,13 @@ impl Credentials {
             rulings: 0,
             _slot: None,
         })
+    }
+
+    /// V1: a server reads nothing that the cluster version changes, so it may stay behind.
+    fn admit_version(&self, peer: &Peer) -> Result<(), LinkError> {
+        let has_server = self.identity().server().or(peer.certificate.holder.server()).is_some();
+        let is_admitted = has_server || peer.version >= self.cluster_version();
+        is_admitted.then_some(()).ok_or(LinkError::WireVersion)
     }
 
     /// Takes up changed files, and so ends the links that a new revocation list names.
@@ -250,6 +258,10 @@ impl Admission {
         &self.peer.certificate
     }
 
+    pub(crate) fn version(&self) -> Version {
+        self.peer.version
+    }
+
     /// Keeps `slot` until both halves of the link are gone.
     pub(crate) fn holding(self, slot: Slot) -> Self {
         Self { _slot: Some(Arc::new(slot)), ..self }
@@ -265,9 +277,7 @@ impl Admission {
         if rulings == self.rulings {
             return Ok(());
         }
-        if self.peer.version < self.credentials.cluster_version() {
-            return Err(LinkError::WireVersion);
-        }
+        self.credentials.admit_version(&self.peer)?;
         if self.peer.revoked.is_cancelled() {
             return Err(LinkError::Revoked);
         }

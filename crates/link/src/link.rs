@@ -8,6 +8,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use inforce_protocol::Version;
 use parking_lot::Mutex;
 use rustls::Connection;
 use serde::Serialize;
@@ -84,6 +85,11 @@ impl Link {
     /// What the other end has proved.
     pub fn peer_certificate(&self) -> &Certificate {
         self.receiver.admission.certificate()
+    }
+
+    /// The newest version that both ends speak. Nothing of a later one may be sent.
+    pub fn version(&self) -> Version {
+        self.receiver.version()
     }
 
     /// Where the other end is.

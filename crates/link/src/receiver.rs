@@ -5,6 +5,7 @@ use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use inforce_protocol::Version;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
@@ -38,6 +39,11 @@ impl Receiver {
         // The handshake may have read past its own end.
         inbound.decrypt(&mut session.lock(), &[])?;
         Ok(Self { socket, session, admission, inbound })
+    }
+
+    /// The newest version that both ends speak. Nothing of a later one may be sent.
+    pub fn version(&self) -> Version {
+        self.admission.version()
     }
 
     /// Waits for the next message.

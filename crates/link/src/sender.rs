@@ -6,6 +6,7 @@ use std::io::{self, IoSlice, Write};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
+use inforce_protocol::Version;
 use rustls::Connection;
 use serde::Serialize;
 use tokio::net::tcp::OwnedWriteHalf;
@@ -36,6 +37,11 @@ impl Sender {
         admission: Admission,
     ) -> Self {
         Self { socket, session, limit, admission, queued: VecDeque::new() }
+    }
+
+    /// The newest version that both ends speak. Nothing of a later one may be sent.
+    pub fn version(&self) -> Version {
+        self.admission.version()
     }
 
     /// Sends one message, and returns once the kernel has it.

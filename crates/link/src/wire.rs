@@ -11,6 +11,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use inforce_protocol::Version;
 use rustix::io::Errno;
 use rustls::Connection;
 use serde::Serialize;
@@ -49,6 +50,11 @@ impl Wire {
         let tls = Arc::into_inner(session).expect("only the two halves share it").into_inner();
         let staged = BytesMut::new();
         Ok(Self { socket, tls, admission, inbound, queued, staged, limit, oversized: None })
+    }
+
+    /// The newest version that both ends speak. Nothing of a later one may be sent.
+    pub fn version(&self) -> Version {
+        self.admission.version()
     }
 
     /// Reads from the socket once, and returns how many bytes came. Take every whole frame first:

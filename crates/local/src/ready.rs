@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use inforce_api::client::Client;
 use inforce_api::{NodeState, Status};
+use inforce_protocol::Version;
 use inforce_worker::{Cache, OpenError, Refusal};
 use tokio::time::sleep;
 
@@ -18,10 +19,16 @@ const POLL: Duration = Duration::from_millis(20);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Fleet {
-    /// Waits until every founding node grants leases and vouches.
+    /// Waits until every founding node grants leases and vouches, and a new cluster has its version.
     pub(crate) async fn wait_for_nodes(&self) -> Result<()> {
         for index in 0..self.founders().len() {
             self.wait_for_node(index).await?;
+        }
+        let client = self.status_client();
+        let deadline = Instant::now() + self.config().timeout;
+        while client.status().await.is_ok_and(|it| it.version == Version::default()) {
+            ensure!(Instant::now() < deadline, "the nodes speak different versions");
+            sleep(POLL).await;
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use inforce_log::{Body, Committed, Stamp};
 use inforce_rights::{Credential, Refusal};
 use inforce_state::command::{Command, Edition};
 use inforce_state::provision::Answer;
-use inforce_state::snapshot::{Additions, Snapshot, ThirdAdditions};
+use inforce_state::snapshot::{Additions, FourthAdditions, Snapshot, ThirdAdditions};
 use inforce_state::{Consequences, State};
 use serde_json::{Value, json};
 
@@ -26,6 +26,7 @@ fn shapes() {
         .shape::<(Edition, Command, Request, Vec<Safeguard>)>("a log entry")
         .shape::<(Result<Outcome, Refusal>, Answer)>("the reply to an entry")
         .shape::<(Snapshot, Additions, ThirdAdditions)>("the end of a snapshot")
+        .shape::<FourthAdditions>("what follows that from version 13 on")
         .shape::<inforce_protocol::node::OwnHistory>("a node's founding records")
         .check("node");
 }
@@ -45,7 +46,7 @@ fn samples() {
     let second = json!([{"op": "revoke_all", "subject": "ana"}]);
     let dir = tempfile::tempdir().unwrap();
     let mut golden = Golden::default();
-    let mut state = State::empty().unwrap();
+    let mut state = State::empty_at(inforce_protocol::Version::default()).unwrap();
     let mut trail = Trail::default();
     for (day, changes) in [(1, first), (2, second)] {
         let command = write(day, changes);

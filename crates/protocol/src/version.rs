@@ -7,18 +7,23 @@ use serde::{Deserialize, Serialize};
 
 /// One number for all that passes between members: messages, log entries, deltas and snapshots.
 ///
-/// A link speaks the newest version that both its ends do. The log, and all that comes of it, is
-/// written in the *cluster version*, which rises once every member speaks a newer one (V1).
+/// A link speaks the newest version that both its ends do. The log is written in the *cluster
+/// version*, which rises once every node and relay speaks a newer one (V1). Servers may stay behind,
+/// so what is sent to one goes by its link's version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(u32);
 
 impl Version {
-    /// The oldest that this release speaks. Releases 0.1 and 0.2 spoke 7 to 10: their logs and
-    /// snapshots are still read, but their members are turned away.
-    pub const OLDEST: Self = Self(11);
-    /// The newest that this release speaks. It adds nothing to the oldest, and is there so that
-    /// negotiation and the rise of the cluster version run before a later release depends on them.
-    pub const NEWEST: Self = Self(12);
+    /// What release 0.3 speaks.
+    pub const THIRD: Self = Self(12);
+    /// What release 0.4 speaks. It brings the fourth edition of the rules.
+    pub const FOURTH: Self = Self(13);
+
+    /// The oldest that this release speaks. Logs and snapshots of earlier ones are still read, but
+    /// their members are turned away.
+    pub const OLDEST: Self = Self::THIRD;
+    /// The newest that this release speaks.
+    pub const NEWEST: Self = Self::FOURTH;
 
     /// This version, and each earlier one that this release speaks.
     pub fn and_older(self) -> impl Iterator<Item = Self> {
@@ -26,10 +31,10 @@ impl Version {
     }
 }
 
-/// What a cluster has until its log says otherwise.
+/// What a new cluster has until its first leader raises it. No member of this release speaks it.
 impl Default for Version {
     fn default() -> Self {
-        Self::OLDEST
+        Self(11)
     }
 }
 

@@ -19,16 +19,13 @@ use inforce_index::machine::MachineClock;
 use inforce_link::{Arrival, Dialer, Identity, Limits, Link, LinkError, Listener, Purpose};
 use inforce_protocol::{ClockSetting, FromFeeder, NodeAddress, RecordRequest, SignedRecord};
 use tokio::runtime::{Builder, Handle};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use self::region::Region;
 use crate::{Relay, Runtimes, past};
 
 /// A cache says what it carries as soon as its link is open.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// How often the relay looks which versions its servers speak (V1).
-const VERSION_POLL: Duration = Duration::from_millis(200);
 
 /// The settings of a relay that runs apart from the nodes.
 pub struct Config {
@@ -96,7 +93,6 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
     })?;
     tokio::spawn(past::keep_fetching(relay.clone()));
     tokio::spawn(region.clone().keep_up(relay.clone()));
-    tokio::spawn(watch_versions(relay.clone()));
     http.map(|listener| tokio::spawn(health::serve(listener, relay.clone(), region.clone())));
     let limits = Limits::of_this_process(caches_per_server);
     let listener = Listener::start(socket, credentials, limits, Handle::current());
@@ -163,14 +159,4 @@ async fn take_records(relay: &Relay, mut link: Link) -> Result<(), LinkError> {
         relay.with_upstream(|upstream, _| upstream.carried(record, is_believed));
     }
     link.send(&true).await
-}
-
-/// V1: the nodes see no link of this site's servers, and must not leave those behind.
-async fn watch_versions(relay: Arc<Relay>) -> Infallible {
-    loop {
-        let links = relay.dialer.credentials().open_links();
-        let oldest = links.iter().filter(|(peer, _)| peer.server().is_some()).map(|it| it.1).min();
-        relay.with_upstream(|upstream, _| upstream.set_oldest_version(oldest));
-        sleep(VERSION_POLL).await;
-    }
 }

@@ -13,6 +13,7 @@ mod past;
 mod recipient;
 mod relay;
 mod turns;
+mod versions;
 
 pub use own_node::OwnNode;
 pub use relay::{Config, Relay, Runtimes};

@@ -118,6 +118,7 @@ impl Relay {
         });
         let leases = &relay.runtimes.leases;
         leases.spawn(relay.clone().keep_time());
+        leases.spawn(crate::versions::watch_versions(relay.clone()));
         leases.spawn(node_links::keep_linked(relay.clone()));
         own_node::connect(&relay);
         Ok(relay)

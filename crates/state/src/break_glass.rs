@@ -70,7 +70,7 @@ impl State {
         }
         let opening = match at.edition {
             Edition::First => self.ledger.opening_by(&access, &mut Narrow),
-            Edition::Second | Edition::Third => self.ledger.opening(&access),
+            _ => self.ledger.opening(&access),
         };
         let Opening { store, change } = opening.map_err(refusal)?;
         let administrators = Arc::make_mut(&mut self.administrators);

@@ -46,7 +46,7 @@ pub enum Command {
     Provision(Box<Provision>),
     /// Tells the audit trail when its last entry was in force, as no request has come to do that.
     Stamp(InForceStamp),
-    /// Raises the cluster version, since every member speaks this one (V1).
+    /// Raises the cluster version, since every node and relay speaks this one (V1).
     Upgrade(Version),
     /// Does the next piece of the work on deleted stores, and on tuples that a model waits for.
     Sweep(InForceStamp),
@@ -159,9 +159,9 @@ impl Command {
         self.encode_with(&())
     }
 
-    /// Encodes the current edition, the command, and what follows the command.
+    /// Encodes the edition, the command, and what follows the command.
     pub fn encode_with(&self, rest: &impl Serialize) -> Bytes {
-        let entry = (Edition::CURRENT, self, rest);
+        let entry = (Edition::NAMED, self, rest);
         // Most entries fit, and growing to that from nothing would take 5 allocations.
         let bytes = Vec::with_capacity(128);
         postcard::to_extend(&entry, bytes).expect("commands suit postcard").into()

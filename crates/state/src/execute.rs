@@ -7,7 +7,7 @@ use bytes::Bytes;
 use inforce_api::{Administration, AuditOutcome};
 use inforce_audit::{Event, EventKind, TrailInput};
 use inforce_ledger::{Baseline, Findings, Heading, Ledger, Op, Outcome, Request};
-use inforce_protocol::Position;
+use inforce_protocol::{Position, Version};
 use inforce_rights::{Act, Administrators, Context, Credential, Done, Refusal};
 use inforce_scim::Operation;
 
@@ -206,13 +206,23 @@ impl State {
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
     }
 
+    /// V1. A plan that was made by the old rules must not be carried out by the new ones, so its job
+    /// begins again, as it does under a new leader.
+    fn raise_version(&mut self, version: Version) {
+        if Edition::at(version) > self.edition() {
+            self.forget_jobs();
+        }
+        self.version = self.version.max(version);
+        self.latest.edition = self.edition();
+    }
+
     /// Carries out a command of the nodes' own that has no reply, and changes no fact.
     fn keep_house(&mut self, command: Command, consequences: &mut Consequences) {
         match command {
             Command::Settle(change) => self.rosters.settle(change),
             Command::Replace(origins) => self.replace(origins),
             Command::Found(kind, replaces) => self.found(kind, replaces),
-            Command::Upgrade(version) => self.version = self.version.max(version),
+            Command::Upgrade(version) => self.raise_version(version),
             Command::Stamp(in_force) => consequences.news.push(TrailInput::InForceStamp(in_force)),
             Command::Declined(_) => {}
             _ => unreachable!("{command:?} has work of its own"),
@@ -386,7 +396,7 @@ impl State {
         credential: Credential,
         write: &Write<'_>,
     ) -> Result<Outcome, Refusal> {
-        match self.screen(Edition::CURRENT, unix_ms, credential, write) {
+        match self.screen(self.edition(), unix_ms, credential, write) {
             Ok(objection) => Ok(self.ledger.dry_run(&write.request, objection)),
             Err(refusal) => self.unless_applied(&write.request.heading(), refusal),
         }

@@ -176,12 +176,24 @@ impl Consequences {
 }
 
 impl State {
-    /// The state before the first entry.
+    /// The state before the first entry, of a cluster that has the newest version from the start.
     pub fn empty() -> Result<Self, inforce_ledger::Error> {
-        Ledger::new().map(Self::with)
+        Self::empty_at(Version::NEWEST)
     }
 
-    fn with(ledger: Ledger) -> Self {
+    /// The state before the first entry, at this cluster version.
+    pub fn empty_at(version: Version) -> Result<Self, inforce_ledger::Error> {
+        Ledger::new().map(|ledger| Self::with(ledger, version))
+    }
+
+    /// The rules by which the next entry will be judged.
+    pub fn edition(&self) -> Edition {
+        Edition::at(self.version)
+    }
+
+    fn with(mut ledger: Ledger, version: Version) -> Self {
+        let edition = Edition::at(version);
+        ledger.judge_by(edition);
         Self {
             ledger,
             head: Head::default(),
@@ -192,7 +204,7 @@ impl State {
             mode: Mode::default(),
             former_members: BTreeSet::new(),
             dropped_learners: Vec::new(),
-            version: Version::default(),
+            version,
             enrolments: Enrolments::default(),
             accounts: Accounts::default(),
             founding_kind: FoundingKind::default(),
@@ -207,12 +219,7 @@ impl State {
             guards: Guards::new(),
             after_skip: None,
             last_change: Position::ZERO,
-            latest: At {
-                position: Position::ZERO,
-                unix_ms: 0,
-                lead_ms: 0,
-                edition: Edition::CURRENT,
-            },
+            latest: At { position: Position::ZERO, unix_ms: 0, lead_ms: 0, edition },
         }
     }
 
@@ -296,15 +303,16 @@ impl State {
                 self.head.history.date(stamp.unix_ms.max(term));
                 self.ledger.tick(stamp.run_id, stamp.steady_ms);
                 if let Some(command) = command {
-                    let edition = Edition::of(command).map_err(|it| unreadable(position, it))?;
+                    let named = Edition::of(command).map_err(|it| unreadable(position, it))?;
+                    let edition = if named < Edition::NAMED { named } else { self.edition() };
                     let at =
                         At { position, unix_ms: stamp.unix_ms, lead_ms: stamp.lead_ms, edition };
-                    self.latest = At { edition: Edition::CURRENT, ..at };
+                    self.latest = At { edition: self.edition(), ..at };
                     let earlier = self.before_entry();
                     self.ledger.judge_by(edition);
                     self.end_enrolment_tokens(at);
                     reply = self.execute(at, command, None, consequences)?;
-                    self.ledger.judge_by(Edition::CURRENT);
+                    self.ledger.judge_by(self.edition());
                     earlier.inspect(|it| self.after_entry(it));
                 }
             }

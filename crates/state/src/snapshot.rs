@@ -76,6 +76,11 @@ pub struct ThirdAdditions {
     shortfalls: Shortfalls,
 }
 
+/// Follows the [`ThirdAdditions`] from [`Version::FOURTH`] on. Until then a node must be able to go back
+/// to release 0.3, which refuses a snapshot that goes on. So only the fourth edition may change these.
+#[derive(Default, Serialize, Deserialize)]
+pub struct FourthAdditions {}
+
 impl State {
     /// Pins the state, cheaply. `trail` gives the audit trail at the same position.
     pub fn snapshot(
@@ -117,6 +122,13 @@ impl State {
             source: self.source.clone(),
             left_out: self.directory.left_out.clone(),
         };
+        let fourth = FourthAdditions {};
+        debug_assert!(
+            self.version >= Version::FOURTH
+                || postcard::to_stdvec(&fourth) == postcard::to_stdvec(&FourthAdditions::default()),
+            "the third edition has changed what only the fourth saves"
+        );
+        let fourth = (self.version >= Version::FOURTH).then_some(fourth);
         let staged_amendments = self.staged_amendments();
         Box::new(move |out| {
             let mut out = BufWriter::new(zstd::Encoder::new(out, COMPRESSION_LEVEL)?);
@@ -124,6 +136,9 @@ impl State {
             trail()?.write(&mut out)?;
             let third = ThirdAdditions { staged_amendments: staged_amendments(), ..third };
             postcard::to_io(&(snapshot, additions, third), &mut out).map_err(io::Error::other)?;
+            if let Some(fourth) = fourth {
+                postcard::to_io(&fourth, &mut out).map_err(io::Error::other)?;
+            }
             out.into_inner()?.finish().map(drop)
         })
     }
@@ -155,6 +170,7 @@ impl State {
             postcard::take_from_bytes::<Snapshot>(&rest).map_err(io::Error::other)?;
         let (additions, rest) = take_or_default::<Additions>(rest)?;
         let (third, rest) = take_or_default::<ThirdAdditions>(rest)?;
+        let (FourthAdditions {}, rest) = take_or_default(rest)?;
         if !rest.is_empty() {
             return Err(io::Error::other(
                 "the snapshot goes on, so a newer release has written it",
@@ -169,7 +185,6 @@ impl State {
             revoked_certificates: snapshot.revoked_certificates,
             mode: snapshot.mode,
             former_members: snapshot.former_members,
-            version: snapshot.version,
             enrolments: snapshot.enrolments,
             accounts: snapshot.accounts,
             founding_kind: additions.founding_kind,
@@ -183,7 +198,7 @@ impl State {
             shortfalls: third.shortfalls,
             dropped_learners: third.dropped_learners,
             source: third.source,
-            ..Self::with(ledger)
+            ..Self::with(ledger, snapshot.version)
         };
         state.latest = third.latest.unwrap_or(state.latest);
         state.directory.left_out = third.left_out;

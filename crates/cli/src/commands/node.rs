@@ -60,6 +60,10 @@ pub(crate) struct Args {
     /// How long the certificates last that it issues to enrolled servers.
     #[arg(long, value_name = "TIME", default_value = "90d", value_parser = humantime::parse_duration)]
     certificate_lifetime: Duration,
+    /// How long after the last node or relay was upgraded they can still go back, if a server has an
+    /// older agent or private cache. Once none has, that ends within seconds.
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration)]
+    upgrade_trial: Duration,
     #[command(flatten)]
     granting: Granting,
     /// Where administrators reach it. Beyond loopback it needs --http-cert.
@@ -204,6 +208,7 @@ async fn serve(args: Args) -> Result<Ending> {
         certificate_lifetime: args.certificate_lifetime,
         caches_per_server: args.granting.caches_per_server,
         longest_lease: args.granting.longest_lease(),
+        upgrade_trial: args.upgrade_trial,
     };
     let node = Node::start(config)?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");

@@ -10,7 +10,7 @@ use rustls::{ClientConfig, RootCertStore};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-use crate::harness::Answer::{Allow, Refused};
+use crate::harness::Answer::Allow;
 use crate::harness::{Cluster, eventually, reader};
 
 fn oldest_only() -> String {
@@ -64,9 +64,11 @@ async fn a_rolling_upgrade_refuses_nothing_and_can_be_undone_until_the_last_memb
             assert_eq!(versions(&cluster).await, [Version::OLDEST; 3]);
         }
         assert_eq!(load.refused(), 0);
-        let awaited = "for server-1.cache.inforce, server-2.cache.inforce.";
-        let status = async || cluster.inforce("status").run().await.stdout;
-        eventually("only the servers are awaited", async || status().await.contains(awaited)).await;
+        let only_servers = async || {
+            let awaited = cluster.client.status().await.unwrap().upgrade_waits_for;
+            !awaited.is_empty() && awaited.iter().all(|it| it.contains("server"))
+        };
+        eventually("only the servers are awaited", only_servers).await;
 
         // A server refuses while its own agent restarts, but nothing may be stale or lost.
         for server in cluster.servers() {
@@ -81,14 +83,16 @@ async fn a_rolling_upgrade_refuses_nothing_and_can_be_undone_until_the_last_memb
 }
 
 #[tokio::test]
-async fn a_node_that_is_down_holds_the_version_back_and_no_older_member_returns_once_it_has_risen()
-{
+async fn a_node_that_is_down_holds_the_version_back_and_only_servers_may_stay_behind() {
     let cluster = start_older().await;
     let [first, second, last] = cluster.nodes() else { panic!("there are 3 nodes") };
     cluster.write([reader("ana").grant()]).await;
     cluster.server(0).stop().await;
     last.stop().await;
-    for member in [&***first, second, &cluster.server(1)] {
+    for node in cluster.nodes() {
+        node.edit_argv(|argv| argv.push("--upgrade-trial=0s".into()));
+    }
+    for member in [first, second] {
         upgrade(member).await;
     }
     for node in 0..2 {
@@ -97,22 +101,33 @@ async fn a_node_that_is_down_holds_the_version_back_and_no_older_member_returns_
     cluster.write([reader("bo").grant()]).await;
     let status = cluster.client.only(0).status().await.unwrap();
     assert_eq!(status.version, Version::OLDEST);
-    assert_eq!(status.upgrade_waits_for, ["node-3.node.inforce"]);
+    assert_eq!(status.upgrade_waits_for[0], "node-3.node.inforce");
 
     upgrade(last).await;
     cluster.wait_for_node(2).await.unwrap();
     eventually("it rises", async || versions(&cluster).await == [Version::NEWEST; 3]).await;
-    cluster.server(0).start().unwrap();
     go_back(last).await;
-    for member in [&**cluster.server(0), last] {
-        let log = || fs::read_to_string(member.log()).unwrap();
-        eventually("it says why", async || log().contains("--max-version")).await;
-    }
-    assert_eq!(cluster.worker(0).check(&reader("ana")).await, Refused);
+    let log = || fs::read_to_string(last.log()).unwrap();
+    eventually("it says why", async || log().contains("--max-version")).await;
     upgrade(last).await;
-    upgrade(&cluster.server(0)).await;
     cluster.wait_for_node(2).await.unwrap();
-    assert_eq!(cluster.worker(0).check_waiting(&reader("bo")).await, Allow);
+
+    cluster.server(0).start().unwrap();
+    cluster.write([reader("cy").grant()]).await;
+    for server in 0..2 {
+        assert_eq!(cluster.worker(server).check_waiting(&reader("cy")).await, Allow);
+    }
+}
+
+#[tokio::test]
+async fn a_new_cluster_has_the_newest_version_whatever_its_servers_speak() {
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 1;
+        config.server.args = vec![oldest_only()];
+    });
+    let cluster = cluster.await;
+    cluster.write([reader("ana").grant()]).await;
+    eventually("it rises", async || versions(&cluster).await == [Version::NEWEST; 3]).await;
 }
 
 /// Release 0.1 reports this alert as "no wire version in common".

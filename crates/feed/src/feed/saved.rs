@@ -19,7 +19,8 @@ const MAGIC: &str = "inforce ranges 3\n";
 /// About twice what a cache lets its checkpoint fall behind, as the window weighs ranges.
 pub(super) const SAVED_BYTES: usize = 32 << 20;
 
-/// The wire's version, the snapshot's history, the position before the first range, and the ranges.
+/// The version of the ranges, which the oldest caches read, the snapshot's history, the position
+/// before the first range, and the ranges.
 type Contents = (Version, LogPrefix, Position, Vec<Range>);
 
 #[derive(Clone)]
@@ -41,7 +42,7 @@ impl SavedRanges {
         start: Position,
         ranges: Vec<Range>,
     ) -> io::Result<()> {
-        let contents: Contents = (Version::NEWEST, history.clone(), start, ranges);
+        let contents: Contents = (Version::OLDEST, history.clone(), start, ranges);
         let body = postcard::to_stdvec(&contents).map_err(io::Error::other)?;
         inforce_files::remove_drafts(&self.directory)?;
         inforce_files::write_checked(&self.directory.join(FILE), MAGIC, &body)

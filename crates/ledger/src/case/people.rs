@@ -134,7 +134,8 @@ impl Ledger {
     /// Makes people of `users`, at a position that changes nothing else.
     pub fn add_people(&mut self, position: Position, users: Vec<Name>) -> Result<Delta, Error> {
         self.pass(position);
-        let finished = Batch::new(self.index.view(), &mut self.names, &mut self.stores).finish();
+        let finished =
+            Batch::new(self.index.view(), &mut self.names, &mut self.stores, self.edition).finish();
         self.with_new_people(users, |ledger| ledger.publish(finished))
     }
 

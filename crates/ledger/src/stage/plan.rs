@@ -58,7 +58,7 @@ impl Ledger {
         let findings = Findings(kept.map(|it| (it.change as u32, it.name.into_owned())).collect());
         let mut names = Names::beyond(view);
         let mut stores = self.stores.clone();
-        let mut batch = Batch::new(view, &mut names, &mut stores);
+        let mut batch = Batch::new(view, &mut names, &mut stores, self.edition);
         batch.extend_with(changes, unix_ms, findings.kept(), || self.reverse.pin());
         let is_short =
             batch.last_steps().len() <= self.stores.remains.limit.min(MAX_UNSTAGED_STEPS);
@@ -82,7 +82,7 @@ impl Ledger {
         let view = self.index.view();
         let mut names = Names::beyond(view);
         let mut stores = self.stores.clone();
-        let mut batch = Batch::new(view, &mut names, &mut stores);
+        let mut batch = Batch::new(view, &mut names, &mut stores, self.edition);
         batch.mode = Mode::Stage { ended_sets };
         batch.extend(changes, unix_ms, || self.reverse.pin());
         let Draft { mut steps, ended_sets, reconditioned, fresh } = match batch.draft() {

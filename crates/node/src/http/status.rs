@@ -15,7 +15,7 @@ use inforce_state::{AppliedRights, FoundingKind};
 pub(super) use self::fleet::Listed;
 use self::fleet::relay_status;
 use super::Api;
-use crate::upgrade;
+use crate::upgrade::Laggards;
 
 /// How many of the caches that a position or an upgrade waits for are named.
 const WAITING_NAMED: usize = 12;
@@ -161,8 +161,9 @@ impl Api {
         if credentials.cluster_version() == Version::NEWEST {
             return Vec::new();
         }
-        let members = upgrade::not_speaking(Version::NEWEST, credentials, &self.leases, nodes);
-        members.into_iter().take(WAITING_NAMED).collect()
+        let Laggards { awaited, servers } =
+            Laggards::of(Version::NEWEST, credentials, &self.leases, nodes);
+        awaited.into_iter().chain(servers).take(WAITING_NAMED).collect()
     }
 
     /// Which caches have `position`, and which it waits for. It is for people to watch: what is

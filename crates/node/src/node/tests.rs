@@ -61,6 +61,7 @@ impl Cluster {
             caches_per_server: NonZeroU32::new(64).unwrap(),
             longest_lease: inforce_protocol::DEFAULT_LONGEST_LEASE,
             clock: inforce_protocol::ClockSetting::Steady,
+            upgrade_trial: Duration::ZERO,
         };
         let nodes = peers.iter().zip(&sockets).map(|it| Node::start(config(it)).unwrap());
         let nodes = Vec::from_iter(nodes);

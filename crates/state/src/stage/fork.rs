@@ -25,7 +25,7 @@ impl State {
             ceiling: self.ceiling,
             old_leavers: self.old_leavers,
             latest: self.latest,
-            ..Self::with(ledger)
+            ..Self::with(ledger, self.version)
         }))
     }
 }

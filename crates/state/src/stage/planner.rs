@@ -11,7 +11,7 @@ use inforce_scim::{Directory, Operation};
 use super::commit::{Conclusion, Judgement};
 use super::guard::{RightsOf, Standing};
 use super::{Fork, Hold, Step, Verdict};
-use crate::command::{Command, Edition, Provision, Write};
+use crate::command::{Command, Provision, Write};
 use crate::provision::{Judged, encode_answer};
 use crate::{At, State};
 
@@ -116,7 +116,7 @@ impl Planner {
     ) -> Course {
         let state @ State { ledger, latest, .. } = &*self.fork.0;
         let changes = &request.changes;
-        let verdict = state.screen(Edition::CURRENT, latest.unix_ms, credential, write);
+        let verdict = state.screen(state.edition(), latest.unix_ms, credential, write);
         if self.stage.is_none() {
             let (findings, is_short) = match verdict {
                 Ok(None) => ledger.search(changes, latest.witnessed_ms()),
