@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 
 pub(crate) use self::answers::{Answer, Ring};
 pub(crate) use self::history::{History, Toggle};
-pub(crate) use self::tallies::{Count, Latency, Mark, SHARDS, Tallies, Tally};
+pub(crate) use self::tallies::{Count, Latency, Mark, SHARDS, Shards, Tallies, Tally};
 use self::words::Words;
 use crate::bench::histogram::BUCKETS;
 use crate::bench::size::Size;

@@ -13,6 +13,7 @@ use crate::bench::size::{FULL_SERVERS, Size};
 
 /// Each step of niceness changes a thread's share by this factor.
 const SHARE_A_STEP: f64 = 1.25;
+const LEAST_NICENESS: i32 = -20;
 
 /// Raises the nodes' priority if there is a crowd, and says what it did.
 pub(crate) fn make_room_for_nodes(fleet: &Fleet, size: &Size) {
@@ -25,6 +26,11 @@ pub(crate) fn make_room_for_nodes(fleet: &Fleet, size: &Size) {
             Err(error) => eprintln!("the caches may starve the nodes of CPU time: {error}"),
         }
     }
+}
+
+/// Gives the calling thread, and no other, nearly all the time that it asks for. It needs root.
+pub(crate) fn put_this_thread_first() -> Result<()> {
+    Ok(setpriority_process(Some(rustix::thread::gettid()), LEAST_NICENESS)?)
 }
 
 fn raise(process: u32, steps: i32) -> Result<()> {

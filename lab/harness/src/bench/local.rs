@@ -45,14 +45,12 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     let mut report = Report::new(args.output.clone(), format, size.clone())?;
     eprintln!("starting {size}");
     let disk = Scratch::new(&args.machine.scratch)?;
-    if let Some(out) = &args.output.out {
-        keep_logs(disk.path(), out)?;
-    }
+    args.output.out.iter().try_for_each(|out| keep_logs(disk.path(), out))?;
     if args.plan.scenarios.contains(&Scenario::LinksStarved) {
         starvation::isolate_network()?;
     }
     let runtime = crate::bench::runtime()?;
-    let build = args.machine.build()?;
+    let build = args.machine.build()?.for_requests_of(size.checks_per_request)?;
     let (fleet, network) = runtime.block_on(start_fleet(args, &size, &build, disk.path()))?;
     let delayed =
         args.plan.scenarios.contains(&Scenario::StormNodeDelayed).then(|| network.clone());
@@ -73,7 +71,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
     eprintln!("the grants are in force after {:.1?}", started.elapsed());
     servers.start()?;
     eprintln!("every worker answers after {:.1?}", started.elapsed());
-    for &scenario in &args.plan.scenarios {
+    let play = |&scenario: &Scenario| {
         let nodes = leader_first(&runtime, &fleet)?;
         runtime.block_on(fleet.wait_for_relays(fleet.relays()))?;
         if scenario.harm_to_slow_node().is_some() {
@@ -83,6 +81,7 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
             scenario.faults(&size).iter().try_for_each(|fault| match fault.victim {
                 Victim::AllNodes => starvation::inject(fault, &nodes, begin),
                 Victim::SlowNode => slow_node.inject(fault, begin),
+                Victim::Cores => starvation::take_cores(fault, begin),
                 Victim::Site(site) => {
                     size.geography.cut(&network, site, fault, begin);
                     Ok(())
@@ -105,7 +104,9 @@ pub(crate) fn run(args: &Args, format: Format) -> Result<ExitCode> {
         };
         report.add(scenario, &writes?, &checks?)?;
         eprintln!("{scenario} has ended after {:.1?}", started.elapsed());
-    }
+        anyhow::Ok(())
+    };
+    servers.under_stalls(fleet.relays(), || args.plan.scenarios.iter().try_for_each(play))?;
     report.finish()
 }
 

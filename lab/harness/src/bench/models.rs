@@ -4,7 +4,7 @@
 //! that the machine's noise falls on all alike. Every answer is held against a naive evaluator's.
 
 mod cluster;
-mod datasets;
+pub(super) mod datasets;
 mod openfga;
 pub(super) mod scopes;
 

@@ -1,5 +1,6 @@
 //! Makes a worker's checks, times them, and holds every answer against the history.
 
+use anyhow::Result;
 use inforce_protocol::{Moment, Position};
 use inforce_worker::Via;
 use rand::rngs::SmallRng;
@@ -15,11 +16,21 @@ const AIMED_SHARE: f64 = 0.25;
 /// An aimed check goes back up to 2^15 changes, enough to cover a burst, and favours the newest.
 const AIM_BITS: u32 = 15;
 
-/// What a cache said to a check.
+/// What a cache said to a call.
 pub(crate) enum Reply {
-    Answered { allowed: bool, position: Position, via: Via },
+    Answered { position: Position, via: Via },
     Refused(String),
     Failed(String),
+}
+
+/// A call that has ended.
+struct Call {
+    due: Moment,
+    began: Moment,
+    ended: Moment,
+    /// No answer may come from below this.
+    floor: Position,
+    reply: Reply,
 }
 
 pub(crate) struct Probe<'a> {
@@ -28,7 +39,10 @@ pub(crate) struct Probe<'a> {
     tally: Tally<'a>,
     worker: usize,
     rng: SmallRng,
-    names: Names,
+    /// These three are of the latest call.
+    questions: Vec<Question>,
+    names: Vec<Names>,
+    allowed: Vec<bool>,
     /// K2: no answer may come from below this.
     highest: Position,
     waiting: Ring<'a>,
@@ -42,7 +56,9 @@ impl<'a> Probe<'a> {
             tally: board.tallies.of(worker),
             worker,
             rng: SmallRng::seed_from_u64(data.seed ^ (worker as u64) << 48),
-            names: Names::default(),
+            questions: Vec::new(),
+            names: Vec::new(),
+            allowed: Vec::new(),
             highest: Position::ZERO,
             waiting: board.ring(worker),
         }
@@ -53,16 +69,33 @@ impl<'a> Probe<'a> {
         self.tally.shard = shard;
     }
 
-    /// Makes one check, which was due at `due`.
-    pub(crate) fn check(&mut self, due: Moment, ask: impl FnOnce(&Names) -> Reply) {
-        let question = draw(&self.data, self.history, &mut self.rng);
-        self.data.spell(question, &mut self.names);
+    /// Makes one call of so many `checks`, which was due at `due`. Each counts with the whole call's time.
+    pub(crate) fn check(
+        &mut self,
+        due: Moment,
+        checks: usize,
+        ask: impl FnOnce(&[Names], &mut [bool]) -> Result<Reply>,
+    ) -> Result<()> {
+        self.names.resize_with(checks, Names::default);
+        self.allowed.resize(checks, false);
+        self.questions.clear();
+        for names in &mut self.names {
+            let question = draw(&self.data, self.history, &mut self.rng);
+            self.data.spell(question, names);
+            self.questions.push(question);
+        }
 
         let began = clock::now();
         let floor = self.history.in_force().max(self.highest);
-        let reply = ask(&self.names);
-        let ended = clock::now();
+        let reply = ask(&self.names, &mut self.allowed)?;
+        let call = Call { due, began, ended: clock::now(), floor, reply };
+        (0..checks).for_each(|nth| self.count(nth, &call));
+        Ok(())
+    }
 
+    /// Counts the `nth` check of the latest call.
+    fn count(&mut self, nth: usize, call: &Call) {
+        let &Call { due, began, ended, floor, ref reply } = call;
         let healthy = ended >= self.tally.mark(Mark::ExcusedUntil);
         if healthy {
             self.tally.add(Count::Healthy, 1);
@@ -70,7 +103,7 @@ impl<'a> Probe<'a> {
             self.tally.time(Latency::FromDue, ended.since(due));
         }
         match reply {
-            Reply::Answered { allowed, position, via } => {
+            &Reply::Answered { position, via } => {
                 if via == Via::Waiting {
                     self.tally.add(Count::Waited, healthy.into());
                     self.tally.set(Mark::LastWait, ended);
@@ -81,10 +114,11 @@ impl<'a> Probe<'a> {
                 } else {
                     self.tally.set(Mark::LastAnswer, ended);
                 }
-                self.answered(Answer { question, allowed, position }, floor);
+                let question = self.questions[nth];
+                self.answered(Answer { question, allowed: self.allowed[nth], position }, floor);
             }
-            Reply::Refused(reason) => self.refused(&reason, healthy, ended),
-            Reply::Failed(error) => self.violation(Count::Wrong, &error),
+            Reply::Refused(reason) => self.refused(reason, healthy, ended),
+            Reply::Failed(error) => self.violation(Count::Wrong, error),
         }
     }
 
@@ -180,12 +214,12 @@ mod tests {
         let data = probe.data;
         let held = data.keys_by_subject().filter(|&key| !(has_revoked && key == REVOKED));
         let held: Vec<_> = held.map(|key| data.names(key)).collect();
-        for _ in 0..5_000 {
-            probe.check(clock::now(), |names| Reply::Answered {
-                via: Via::Cache,
-                allowed: held.contains(names),
-                position: Position(position),
-            });
+        let ask = |names: &[Names], allowed: &mut [bool]| {
+            allowed.iter_mut().zip(names).for_each(|(slot, names)| *slot = held.contains(names));
+            Ok(Reply::Answered { via: Via::Cache, position: Position(position) })
+        };
+        for checks in [1, 4].repeat(1_000) {
+            probe.check(clock::now(), checks, ask).unwrap();
         }
         probe.judge();
     }
@@ -239,7 +273,7 @@ mod tests {
         let mut probe = Probe::new(Data::new(1, GRANTS), &board, 0);
         for (excused_until, counts) in [(Moment::ZERO, (1, 0)), (Moment(u64::MAX), (1, 1))] {
             probe.tally.set(Mark::ExcusedUntil, excused_until);
-            probe.check(clock::now(), |_| Reply::Refused(String::new()));
+            probe.check(clock::now(), 1, |_, _| Ok(Reply::Refused(String::new()))).unwrap();
             let tally = probe.tally;
             assert_eq!((tally.count(Count::Refused), tally.count(Count::Excused)), counts);
         }

@@ -90,6 +90,7 @@ impl Run {
             ensure!(!scenario.needs_one_machine(), "{scenario} can be played only on one machine");
         }
         let size = plan.size_flags.size()?;
+        ensure!(size.stalls.is_none(), "--stalls is only for a fleet on one machine");
         ensure!(
             !size.geography.has_lines(&size, &[]) && size.geography.node_distance.is_none(),
             "on several machines, the distances and the lines are those of their network"

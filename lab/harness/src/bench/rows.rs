@@ -32,6 +32,10 @@ impl Figure {
         Self { name, value: count as f64, unit: "" }
     }
 
+    pub(crate) fn rate(count: usize, span: Duration) -> Self {
+        Self::count("a second", (count as f64 / span.as_secs_f64()) as u64)
+    }
+
     pub(crate) fn bytes(name: &'static str, bytes: f64) -> Self {
         Self { name, value: bytes, unit: "B" }
     }
@@ -69,14 +73,23 @@ impl Times {
         self.0.push(time);
     }
 
+    /// The median, the p99 and the longest.
+    pub(crate) fn figures_with_longest(self) -> Vec<Figure> {
+        self.with_tail(&[("p99", 0.99), ("worst", 1.0)])
+    }
+
     /// The median, and the tail as far as there are samples for it.
-    pub(crate) fn figures(mut self) -> Vec<Figure> {
-        self.0.sort_unstable();
+    pub(crate) fn figures(self) -> Vec<Figure> {
         let tail: &[_] = match self.0.len() {
             0 => return Vec::new(),
             1..1_000 => &[("worst", 1.0)],
             _ => &[("p99", 0.99), ("p99.9", 0.999)],
         };
+        self.with_tail(tail)
+    }
+
+    fn with_tail(mut self, tail: &[(&'static str, f64)]) -> Vec<Figure> {
+        self.0.sort_unstable();
         let at = |&(name, quantile)| Figure::time(name, exact_quantile(&self.0, quantile));
         [("p50", 0.5)].iter().chain(tail).map(at).collect()
     }

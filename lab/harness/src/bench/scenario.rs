@@ -104,6 +104,8 @@ pub(crate) enum Scenario {
     NodeSiteFrozen,
     /// Bursts of 20,000 revocations that take one grant from each subject, each as one request
     BurstScattered,
+    /// Busy loops take half of the benchmark's cores for 3 s. Needs root
+    CoresTaken,
 }
 
 /// A burst of revocations, cut into requests of `per_request`.
@@ -153,6 +155,8 @@ pub(crate) enum Victim {
     AllNodes,
     /// The leader or a follower, as `--slow-node` says.
     SlowNode,
+    /// Half of those that the benchmark may use.
+    Cores,
 }
 
 impl Scenario {
@@ -218,6 +222,7 @@ impl Scenario {
                 | Self::SiteReturns
                 | Self::NodeSiteKilled
                 | Self::NodeSiteFrozen
+                | Self::CoresTaken
         ) || self.harm_to_slow_node().is_some()
     }
 
@@ -270,6 +275,7 @@ impl Scenario {
             Self::SiteReturns => plan.long_cut(Victim::Site(last_site)),
             Self::NodeSiteKilled => plan.two_nodes(FaultKind::Kill),
             Self::NodeSiteFrozen => plan.two_nodes(FaultKind::Freeze),
+            Self::CoresTaken => plan.node(FaultKind::ThrottleCpu, Victim::Cores),
             _ => Vec::new(),
         };
         faults.extend(self.harm_to_slow_node().map(|harm| plan.slow_node(harm)));

@@ -3,7 +3,9 @@
 mod faults;
 mod recorder;
 mod server;
+mod stalls;
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,12 +17,14 @@ use anyhow::{Context, Result, bail, ensure};
 use inforce_link::{Authority, NodeAddress};
 use inforce_local::{Node, Port, Process, Relay};
 use inforce_protocol::{ClockSetting, Moment};
+use parking_lot::Mutex;
 use rustix::process::Signal;
 
-use self::recorder::record;
 pub(crate) use self::recorder::{Checks, Counts, SLOT, Violations};
+use self::recorder::{Source, record};
 use self::server::Server;
-use crate::bench::board::{Board, Count, Mark, Tally};
+pub(crate) use self::stalls::Stalls;
+use crate::bench::board::{Board, Count, Mark, Shards, Tally};
 use crate::bench::clock::{self, poll};
 use crate::bench::news::{Audience, Cue, News};
 use crate::bench::scenario::{FaultKind, Scenario, Victim};
@@ -89,6 +93,8 @@ pub(crate) struct Servers {
     first: usize,
     servers: Vec<Server>,
     board: Arc<Board>,
+    /// The ids of the processes that a fault has frozen, which the end of a stall must not thaw.
+    frozen: Mutex<HashSet<Option<u32>>>,
     /// Where each agent answers its neighbours, if it does.
     _ports: Vec<Port>,
 }
@@ -134,7 +140,7 @@ impl Servers {
         let size = size.clone();
         let first = home.servers.start;
         let board = Arc::new(board);
-        Ok(Self { size, first, servers, board, _ports: ports })
+        Ok(Self { size, first, servers, board, frozen: Mutex::default(), _ports: ports })
     }
 
     /// Also returns the cues that will be heard there.
@@ -160,7 +166,7 @@ impl Servers {
 
     /// Plays this machine's part in a scenario, and returns once the servers are well again.
     /// `throttle` is told when the scenario begins, and injects the faults that slow the nodes
-    /// down or cut a site off.
+    /// down, take cores or cut a site off.
     pub(crate) fn play(
         &self,
         scenario: Scenario,
@@ -177,7 +183,8 @@ impl Servers {
             let meter = scope.spawn(|| Meter::start(&self.pids(upstream)));
             let faults = scope.spawn(|| self.inject(&local_faults, begin));
             let throttle = scope.spawn(|| throttle(begin));
-            let checks = record(&self.board.tallies, &self.tallies_by_site(), cues, begin)?;
+            let source = Source { tallies: &self.board.tallies, shards: Shards::of(&self.size) };
+            let checks = record(source, &self.tallies_by_site(), cues, begin)?;
             let answered = self.answered();
             faults.join().expect("injecting does not panic")?;
             throttle.join().expect("throttling does not panic")?;

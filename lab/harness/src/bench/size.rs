@@ -9,8 +9,10 @@ use inforce_protocol::ClockSetting;
 use procfs::{Current, Meminfo};
 use serde::{Deserialize, Serialize};
 
+use crate::bench::board::{SHARDS, Shards};
 use crate::bench::data::Data;
 use crate::bench::scenario::CHANGES_PER_SECOND;
+use crate::bench::servers::Stalls;
 use crate::bench::sites::Geography;
 use crate::chance;
 
@@ -55,6 +57,13 @@ pub(crate) struct SizeFlags {
     /// Checks a second in the whole fleet [default: 2 million for each 9,600 workers]
     #[arg(long)]
     checks: Option<u64>,
+    /// The workers check in requests of this many, each of which is one call and has one proof
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    checks_per_request: u16,
+    /// Stall 3 machines in 8 for 35% of the time, and the others for 3%
+    #[arg(long, value_enum)]
+    stalls: Option<Stalls>,
     /// Single changes a second, in every scenario but flood
     #[arg(long, default_value_t = CHANGES_PER_SECOND)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -92,6 +101,8 @@ pub(crate) struct Size {
     pub workers: usize,
     pub grants: u64,
     pub checks_per_second: u64,
+    pub checks_per_request: u16,
+    pub stalls: Option<Stalls>,
     pub changes_per_second: u32,
     pub tick: Duration,
     pub lease: Option<Duration>,
@@ -112,16 +123,20 @@ impl SizeFlags {
         ensure!(self.seconds > 0 && !self.tick.is_zero(), "--seconds and --tick cannot be zero");
         ensure!(!self.fallback || self.shape != Shape::Private, "--fallback needs agents to ask");
         ensure!(!self.share || self.shape != Shape::Private, "--share needs agents");
+        let has_victims = self.stalls != Some(Stalls::Relays) || self.geography.has_relays();
+        ensure!(has_victims, "--stalls relays needs --sites, with relays");
         self.geography.check(servers)?;
         let workers = self.workers.unwrap_or((FULL_WORKERS / servers).clamp(1, WORKERS_PER_SERVER));
         let checks = FULL_CHECKS_PER_SECOND * (servers * workers) as u64 / FULL_WORKERS as u64;
         let seed = chance::seed(self.seed);
-        Ok(Size {
+        let size = Size {
             shape: self.shape,
             servers,
             workers,
             grants: Data::new(seed, self.grants.unwrap_or(grants)).grants(),
             checks_per_second: self.checks.unwrap_or(checks),
+            checks_per_request: self.checks_per_request,
+            stalls: self.stalls,
             changes_per_second: self.changes,
             tick: self.tick,
             lease: self.lease,
@@ -131,7 +146,11 @@ impl SizeFlags {
             server_clock: self.server_clock.map(|it| it.to_string()),
             length: Duration::from_secs(self.seconds),
             seed,
-        })
+        };
+        ensure!(Shards::of(&size).are_enough(), "hosts can stall in {} sites at most", SHARDS / 2);
+        let are_some_spared = (0..servers).any(|server| !size.is_on_bad_host(server));
+        ensure!(are_some_spared, "every server would be on a bad host: add servers or relays");
+        Ok(size)
     }
 
     /// Whether the size is the same on every machine.
@@ -188,6 +207,8 @@ impl Size {
             workers: WORKERS_PER_SERVER,
             grants: FULL_GRANTS,
             checks_per_second: FULL_CHECKS_PER_SECOND,
+            checks_per_request: 1,
+            stalls: None,
             changes_per_second: CHANGES_PER_SECOND,
             tick: Duration::from_millis(200),
             lease: None,
@@ -219,6 +240,14 @@ impl fmt::Display for Size {
         }
         if let Geography { sites: sites @ 1.., relays, .. } = self.geography {
             write!(f, "{sites} sites of {relays} relays, ")?;
+        }
+        match self.stalls {
+            Some(Stalls::Hosts) => write!(f, "hosts stall, ")?,
+            Some(Stalls::Relays) => write!(f, "relays stall, ")?,
+            None => {}
+        }
+        if self.checks_per_request > 1 {
+            write!(f, "{} checks a request, ", self.checks_per_request)?;
         }
         write!(
             f,

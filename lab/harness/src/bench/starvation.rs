@@ -1,16 +1,20 @@
-//! Measures what the nodes use of their cores or their links, and then leaves them a quarter of it.
+//! Starves the nodes of three quarters of the CPU time or the bandwidth that they use, or the whole
+//! fleet of half its cores.
 
 use std::net::SocketAddr;
 use std::process::Command;
 use std::sync::Arc;
+use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use inforce_faults::{CpuCap, Shaper};
 use inforce_local::Node;
 use nix::sched::{CloneFlags, unshare};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::bench::clock::sleep_until;
+use crate::bench::cpu_priority;
 use crate::bench::scenario::{Fault, FaultKind};
 use crate::bench::usage::cpu_time;
 
@@ -44,6 +48,26 @@ pub(crate) fn inject(fault: &Fault, nodes: &[Arc<Node>], begin: Instant) -> Resu
     let _caps = before.into_iter().map(cap).collect::<Result<Vec<_>>>()?;
     sleep_until(end);
     Ok(())
+}
+
+/// Pins a busy loop of the highest priority to each of half the cores, for as long as `fault` lasts.
+pub(crate) fn take_cores(fault: &Fault, begin: Instant) -> Result<()> {
+    let allowed = sched_getaffinity(None)?;
+    let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+    let take = |core| {
+        let mut only = CpuSet::new();
+        only.set(core);
+        sched_setaffinity(None, &only)?;
+        cpu_priority::put_this_thread_first().context("taking cores needs root")?;
+        sleep_until(begin + fault.at);
+        while begin.elapsed() < fault.at + fault.lasts {}
+        Ok(())
+    };
+    thread::scope(|scope| {
+        let half = cores.take(allowed.count().div_ceil(2) as usize);
+        let loops = Vec::from_iter(half.map(|core| scope.spawn(move || take(core))));
+        loops.into_iter().try_for_each(|it| it.join().expect("a busy loop does not panic"))
+    })
 }
 
 /// Where the nodes accept links.

@@ -12,13 +12,16 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use inforce_link::NodeAddress;
 use inforce_protocol::{Moment, SiteName};
-use inforce_worker::{Cache, CheckError, Decision, Fallback, PrivateCache, PrivateConfig, Site};
+use inforce_worker::{
+    Answered, Cache, CheckError, Demand, Fallback, PrivateCache, PrivateConfig, Question, Site,
+};
 use signal_hook::consts::SIGTERM;
 
 use crate::bench::board::Board;
 use crate::bench::clock;
 use crate::bench::data::{Data, Names};
 use crate::bench::probe::{Probe, Reply};
+use crate::binaries::ensure_readable;
 
 /// Steps of the golden ratio spread the ticks of any run of workers evenly.
 const SPREAD: f64 = 0.618_033_988_749_895;
@@ -42,6 +45,9 @@ pub(crate) struct Args {
     /// Checks a second
     #[arg(long)]
     rate: f64,
+    /// The checks in each call
+    #[arg(long, default_value_t = 1)]
+    checks_per_request: u16,
     /// The time between batches of checks
     #[arg(long, value_parser = humantime::parse_duration)]
     tick: Duration,
@@ -96,9 +102,11 @@ fn check_until(stop: &AtomicBool, args: &Args, cache: &Cache) -> Result<()> {
     while !stop.load(Ordering::Relaxed) {
         thread::sleep(due.since(clock::now()));
         owed += args.rate * args.tick.as_secs_f64();
-        while owed >= 1.0 {
-            probe.check(due, |names| ask(cache, names));
-            owed -= 1.0;
+        while owed >= f64::from(args.checks_per_request) {
+            probe.check(due, args.checks_per_request.into(), |names, allowed| {
+                ask(cache, names, allowed)
+            })?;
+            owed -= f64::from(args.checks_per_request);
         }
         probe.judge();
         due = due + args.tick;
@@ -119,10 +127,51 @@ fn private_config(args: &Args) -> Result<PrivateConfig> {
     })
 }
 
-fn ask(cache: &Cache, names: &Names) -> Reply {
-    match cache.check(&names.subject, names.action, &names.resource) {
-        Ok(Decision { allowed, position, via }) => Reply::Answered { allowed, position, via },
-        Err(CheckError::NotCurrent(refusal)) => Reply::Refused(cache.explain(refusal)),
+fn ask(cache: &Cache, names: &[Names], allowed: &mut [bool]) -> Result<Reply> {
+    fn question(names: &Names) -> Question<'_> {
+        Question::new(&names.subject, names.action, &names.resource)
+    }
+    let mut ask = |questions: &[Question]| cache.check_many(questions, allowed, Demand::default());
+    let outcome = match names {
+        // A lone check takes too little time to allocate beside it.
+        [only] => ask(&[question(only)]),
+        many => ask(&Vec::from_iter(many.iter().map(question))),
+    };
+    Ok(match outcome {
+        Ok(Answered { token, via }) => Reply::Answered { position: token.position, via },
+        Err(CheckError::NotCurrent(refusal)) => {
+            ensure_readable(refusal)?;
+            Reply::Refused(cache.explain(refusal))
+        }
         Err(error) => Reply::Failed(error.to_string()),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{File, Permissions};
+    use std::os::unix::fs::{FileExt, PermissionsExt};
+
+    use inforce_index::Writer;
+    use inforce_protocol::{Incarnation, Origin};
+
+    use super::*;
+    use crate::bench::data::Key;
+
+    #[test]
+    fn a_region_of_another_format_ends_the_worker_and_a_missing_one_does_not() {
+        let private = Permissions::from_mode(0o700);
+        let dir = tempfile::Builder::new().permissions(private).tempdir_in("/dev/shm").unwrap();
+        let path = dir.path().join("region");
+        let names = [Data::new(1, 20).names(Key(0))];
+        let ask = || ask(&Cache::open(&path), &names, &mut [false]);
+        assert!(matches!(ask(), Ok(Reply::Refused(_))));
+
+        let writer = Writer::create(Some(&path), Origin(1), Incarnation([0; 16])).unwrap();
+        writer.install().unwrap();
+        let file = File::options().write(true).open(&path).unwrap();
+        file.write_all_at(&99_u64.to_ne_bytes(), 8).unwrap();
+        let error = ask().err().unwrap().to_string();
+        assert!(error.contains("format 99") && error.contains("own inforce-lab"), "{error}");
     }
 }

@@ -1,25 +1,29 @@
 //! `inforce-lab bench writes`: what a write costs the nodes, alone, in bulk and beside a large request.
 
 mod beside;
+mod directory;
+mod imports;
+mod peak;
+mod readers;
+mod roamer;
 mod sender;
 mod singles;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use inforce_faults::{Flow, Network};
-use inforce_local::{Config, Fleet, Scratch};
+use inforce_local::{Config, Fleet, Node, Scratch};
 use inforce_protocol::LeaseLength;
-use procfs::process::Process;
 
 use self::sender::Sender;
 use crate::bench::Machine;
 use crate::bench::data::Data;
 use crate::bench::rows::{Figure, Report, Row};
-use crate::bench::scale::phases::Phases;
+use crate::bench::scale::phases::{Phases, TIMEOUT};
 use crate::bench::usage::cpu_time;
 use crate::chance;
 
@@ -35,7 +39,7 @@ const SETTLING: Duration = Duration::from_millis(2_500);
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:\n  taskset -c 0-5 inforce-lab bench writes rate burst")]
 pub(crate) struct Args {
-    /// What to measure [default: all but import]
+    /// What to measure [default: those from idle to offboarding]
     #[arg(value_enum)]
     cases: Vec<Case>,
     /// Log nodes
@@ -53,19 +57,26 @@ pub(crate) struct Args {
     /// Put the nodes this far from each other, there and back
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "round_trip")]
     nodes_apart: Option<Duration>,
-    /// How long idle, steady and rate last
+    /// How long idle, steady and rate last, and peak before the leader is killed
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     length: Duration,
-    /// The requests in flight [default: 2000 for rate, and all of a burst]
+    /// The requests in flight [default: 2000 for rate, 1000 for scim, and all of burst]
     #[arg(long)]
     clients: Option<NonZeroUsize>,
     /// The HTTP/2 connections that they share
     #[arg(long, default_value = "12")]
     connections: NonZeroUsize,
+    /// How long a client waits before it turns to another node [default: 250ms in impatient, and no
+    /// limit in peak]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    patience: Option<Duration>,
+    /// The writes a second of peak
+    #[arg(long, default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
     /// Send the writes over TLS
     #[arg(long)]
     https: bool,
-    /// The revocations of burst
+    /// The revocations of burst and impatient
     #[arg(long, default_value_t = 20_000)]
     burst: usize,
     /// The changes in the request of large
@@ -74,14 +85,20 @@ pub(crate) struct Args {
     /// The groups above each person whom offboarding removes
     #[arg(long, default_value_t = 99_000)]
     groups: usize,
-    /// The grants of import
+    /// The grants of import and peak
     #[arg(long, default_value_t = 60_000_000, value_parser = clap::value_parser!(u64).range(1_000..))]
     grants: u64,
+    /// About how many tuples import-tuples has
+    #[arg(long, default_value_t = 1_600_000, value_parser = clap::value_parser!(u64).range(1_000..))]
+    tuples: u64,
+    /// The users of scim
+    #[arg(long, default_value_t = 200_000, value_parser = clap::value_parser!(u32).range(1..))]
+    users: u32,
     #[command(flatten)]
     machine: Machine,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, ValueEnum)]
 enum Case {
     /// One write at a time
     Idle,
@@ -95,13 +112,23 @@ enum Case {
     Large,
     /// The same beside offboardings that search many groups
     Offboarding,
-    /// `inforce import`, and what the nodes write to disk for it
+    /// `inforce import`, and what nodes and agents write to disk for it
     Import,
+    /// The same with tuples
+    ImportTuples,
+    /// Single revocations, all at once, from clients that turn to another node when one is slow
+    Impatient,
+    /// An import, and then heavy load, in which the leader is killed and returns. Then other starts
+    Peak,
+    /// An identity provider creates, lists and deactivates users
+    Scim,
 }
 
 pub(crate) fn run(args: &Args, show: &mut dyn FnMut(&Row)) -> Result<Vec<Row>> {
-    let usual = Case::value_variants().iter().filter(|&&it| it != Case::Import);
+    let usual = Case::value_variants().iter().filter(|&&it| it < Case::Import);
     let cases = if args.cases.is_empty() { usual.copied().collect() } else { args.cases.clone() };
+    ensure!(args.nodes >= 3 || !cases.contains(&Case::Peak), "peak kills a node, so it needs 3");
+    ensure!(args.patience != Some(Duration::ZERO), "--patience cannot be zero");
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(CLIENT_THREADS)
         .enable_all()
@@ -116,7 +143,8 @@ pub(crate) fn run(args: &Args, show: &mut dyn FnMut(&Row)) -> Result<Vec<Row>> {
 async fn measure(case: Case, args: &Args, report: &mut Report<'_>) -> Result<()> {
     let disk = Scratch::new(&args.machine.scratch)?;
     let config = Config::new(args.machine.build()?.inforce, disk.path());
-    let mut config = Config { nodes: args.nodes, servers: args.servers.into(), ..config };
+    let mut config =
+        Config { nodes: args.nodes, servers: args.servers.into(), timeout: TIMEOUT, ..config };
     let network = Arc::<Network>::default();
     if args.round_trip.is_some() {
         config.router = Some(network.clone());
@@ -138,6 +166,18 @@ async fn measure(case: Case, args: &Args, report: &mut Report<'_>) -> Result<()>
     let node = fleet.nodes().iter().find(|it| (it.name != leader.name) == args.through_follower);
     let node = node.context("a cluster of one node has no follower")?;
     let sender = &Sender::connect(fleet, node, args.connections).await?;
+    play(case, fleet, node, sender, args, report).await
+}
+
+/// The `sender` is connected to `node`.
+async fn play(
+    case: Case,
+    fleet: &Fleet,
+    node: &Node,
+    sender: &Sender,
+    args: &Args,
+    report: &mut Report<'_>,
+) -> Result<()> {
     match case {
         Case::Idle => {
             report.add("one write on an idle cluster", singles::idle(sender, args).await?)
@@ -160,8 +200,20 @@ async fn measure(case: Case, args: &Args, report: &mut Report<'_>) -> Result<()>
             }
         }
         Case::Import => {
-            report.add(format!("importing {} grants", args.grants), import(fleet, args).await?)
+            let phases = Phases::new(fleet, Data::new(chance::seed(None), args.grants));
+            let what = format!("importing {} grants", args.grants);
+            report.add(what, imports::grants(fleet, &phases).await?);
         }
+        Case::ImportTuples => {
+            let what = format!("importing about {} tuples", args.tuples);
+            report.add(what, imports::tuples(fleet, args.tuples).await?);
+        }
+        Case::Impatient => {
+            let what = format!("{} single revocations from impatient clients", args.burst);
+            report.add(what, singles::impatient(fleet, sender, args).await?);
+        }
+        Case::Peak => peak::run(fleet, args, report).await?,
+        Case::Scim => directory::run(fleet, sender, args, report).await?,
     }
     Ok(())
 }
@@ -179,17 +231,9 @@ fn serve_https(config: &mut Config) -> Result<tempfile::TempDir> {
     Ok(dir)
 }
 
-async fn import(fleet: &Fleet, args: &Args) -> Result<[Figure; 2]> {
-    fleet.write_cluster_file()?;
-    let phases = Phases::new(fleet, Data::new(chance::seed(None), args.grants));
-    phases.write_file(false)?;
-    let began = Instant::now();
-    phases.finish_import(&phases.importer()).await?;
-    let took = began.elapsed();
-    phases.await_answers(&fleet.server(0)).await?;
-    let pid = fleet.nodes()[0].pid().context("a node has stopped")?;
-    let written = Process::new(pid.cast_signed())?.io()?.write_bytes;
-    Ok([Figure::time("took", took), Figure::bytes("written by a node", written as f64)])
+fn cores_of_the_nodes(cpu: Duration, span: Duration) -> Figure {
+    let cores = (cpu.div_duration_f64(span) * 100.0).round() / 100.0;
+    Figure { name: "cores of the nodes", value: cores, unit: "" }
 }
 
 /// The CPU time of all the nodes so far.

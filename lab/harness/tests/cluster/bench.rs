@@ -106,6 +106,21 @@ async fn no_write_is_quicker_than_the_farthest_site_and_each_site_is_counted_apa
     assert!(healthy(1) < healthy(0), "{cut}");
 }
 
+#[tokio::test]
+async fn the_calls_on_a_bad_host_are_timed_apart_and_requests_of_many_checks_are_verified() {
+    let lab = Lab::new().await;
+    let flags = "--stalls hosts --sites 1 --checks-per-request 7";
+    let report = lab.run(&format!("bench steady {flags} {} --json", tiny())).await.json();
+    assert_all_verified(&report, 1);
+    let steady = &report["scenarios"][0];
+    for spread in ["check_call_ms", "check_call_on_bad_hosts_ms"] {
+        assert!(steady[spread]["max"].as_f64() > Some(0.0), "{steady}");
+    }
+    for figure in ["cpu_per_check_us", "percent_of_due_checks_made"] {
+        assert!(steady[figure].as_f64() > Some(0.0), "{steady}");
+    }
+}
+
 /// The command lines of a run that is spread over machines.
 struct Parts {
     load: String,
@@ -230,6 +245,35 @@ async fn every_case_of_writes_runs_and_finds_no_stale_answer() {
     let rows = lab.run(&line).await.json();
     let firsts = rows.as_array().unwrap().iter().map(|it| it["figures"][0]["value"].as_f64());
     assert_eq!(firsts.filter(|&it| it > Some(0.0)).count(), 8, "{rows}");
+}
+
+#[tokio::test]
+async fn the_cases_of_writes_with_other_clients_get_right_answers() {
+    let lab = Lab::new().await;
+    let size = "--burst 200 --patience 1s --users 1100 --clients 20 --tuples 5000";
+    let cases = "impatient scim import-tuples";
+    let line = format!("bench writes {cases} {size} --nodes 1 --servers 1 --scratch . --json");
+    let rows = lab.run(&line).await.json();
+    let checked = |row: usize| figure(&rows[row], "right answers") + figure(&rows[row], UNLEASED);
+    assert_eq!([0, 1, 3, 4].map(checked), [200.0, 1_100.0, 110.0, 10_000.0], "{rows}");
+}
+
+#[tokio::test]
+async fn clients_turn_to_other_nodes_when_the_leader_is_killed_at_peak() {
+    let lab = Lab::new().await;
+    let line =
+        "bench writes peak --grants 2000 --rate 50 --length 1s --servers 1 --scratch . --json";
+    let rows = lab.run(line).await.json();
+    assert!(figure(&rows[6], "retries") > 0.0, "{rows}");
+    assert!(figure(&rows[6], "right answers") > 0.0, "{rows}");
+    assert_eq!(rows[9]["what"], "a new agent answers");
+}
+
+const UNLEASED: &str = "checks without a lease";
+
+fn figure(row: &Value, name: &str) -> f64 {
+    let figure = row["figures"].as_array().unwrap().iter().find(|it| it["name"] == name);
+    figure.unwrap()["value"].as_f64().unwrap()
 }
 
 #[tokio::test]

@@ -8,6 +8,8 @@ use inforce_protocol::Moment;
 
 use super::Words;
 use crate::bench::histogram::{BUCKETS, Histogram, bucket_of};
+use crate::bench::servers::Stalls;
+use crate::bench::size::Size;
 
 /// Workers share histograms: enough that they seldom meet, few enough to be read in an instant.
 pub(crate) const SHARDS: usize = 64;
@@ -57,6 +59,40 @@ pub(crate) enum Latency {
     FromDue = 1,
 }
 
+/// Deals the histograms out, so that no two sites share one, nor does a bad host with a good one.
+#[derive(Clone, Copy)]
+pub(crate) struct Shards {
+    sites: usize,
+    /// Two for each site if hosts stall, or else one.
+    groups: usize,
+}
+
+impl Shards {
+    pub(crate) fn of(size: &Size) -> Self {
+        let sites = size.geography.sites.max(1);
+        Self { sites, groups: if size.stalls == Some(Stalls::Hosts) { 2 * sites } else { sites } }
+    }
+
+    pub(crate) fn are_enough(self) -> bool {
+        self.groups <= SHARDS
+    }
+
+    pub(crate) fn for_worker(self, worker: usize, site: usize, is_on_bad_host: bool) -> usize {
+        let group = site + self.sites * usize::from(is_on_bad_host);
+        group + self.groups * (worker % (SHARDS / self.groups))
+    }
+
+    /// Those of the bad hosts, or else of all the others.
+    pub(crate) fn on_hosts(self, are_bad: bool) -> impl Iterator<Item = usize> {
+        (0..SHARDS).filter(move |shard| (shard % self.groups >= self.sites) == are_bad)
+    }
+
+    /// Without those of its bad hosts.
+    pub(crate) fn of_site(self, site: usize) -> impl Iterator<Item = usize> {
+        (site..SHARDS).step_by(self.groups)
+    }
+}
+
 pub(crate) struct Tallies {
     words: Words,
     /// One histogram for all workers, of the checks that a neighbour answered.
@@ -84,26 +120,16 @@ impl Tallies {
         (0..self.workers()).map(|worker| self.of(worker))
     }
 
-    /// The latencies of all checks made so far on healthy servers.
-    pub(crate) fn histogram(&self, latency: Latency) -> Histogram {
-        self.histogram_of_site(latency, 0, 1)
-    }
-
-    /// The same for one of so many `sites`, whose workers were told their [shards](Self::shard).
-    pub(crate) fn histogram_of_site(
+    /// The latencies in these `shards`, of all checks made so far on healthy servers.
+    pub(crate) fn histogram(
         &self,
         latency: Latency,
-        site: usize,
-        sites: usize,
+        shards: impl Iterator<Item = usize>,
     ) -> Histogram {
+        let shards = Vec::from_iter(shards);
         let count = |shard, bucket| self.words[bucket_word(shard, latency, bucket)].load(Relaxed);
-        let sum = |at| (site..SHARDS).step_by(sites).map(|shard| count(shard, at)).sum();
+        let sum = |at| shards.iter().map(|&shard| count(shard, at)).sum();
         Histogram((0..BUCKETS).map(sum).collect())
-    }
-
-    /// A histogram for `worker` that no other site's workers use.
-    pub(crate) fn shard(worker: usize, site: usize, sites: usize) -> usize {
-        site + sites * (worker % (SHARDS / sites))
     }
 
     /// The latencies of all checks that a neighbour has answered so far, on any server.

@@ -19,7 +19,7 @@ const BURST: usize = 20_000;
 const TRIES: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub(super) enum Kind {
+pub(crate) enum Kind {
     /// Direct grants, spread very unevenly, with no model
     Grants,
     /// The same, as tuples
@@ -35,17 +35,17 @@ pub(super) enum Kind {
 }
 
 /// A user, a relation and an object; or a subject, an action and a resource.
-pub(super) type Names = [String; 3];
+pub(crate) type Names = [String; 3];
 
-pub(super) struct Case {
-    pub(super) names: Names,
-    pub(super) allowed: bool,
+pub(crate) struct Case {
+    pub(crate) names: Names,
+    pub(crate) allowed: bool,
 }
 
 /// Tuples to delete, each of another object or subject, and a case for each once all are gone.
-pub(super) type Burst = (Vec<Names>, Vec<Case>);
+pub(crate) type Burst = (Vec<Names>, Vec<Case>);
 
-pub(super) trait Dataset: Send + Sync {
+pub(crate) trait Dataset: Send + Sync {
     /// None for grants.
     fn model(&self) -> Option<ModelJson>;
     fn tuples(&self) -> Box<dyn Iterator<Item = Names> + '_>;
@@ -55,7 +55,7 @@ pub(super) trait Dataset: Send + Sync {
 }
 
 impl Kind {
-    pub(super) fn dataset(self, seed: u64, tuples: u64) -> Box<dyn Dataset> {
+    pub(crate) fn dataset(self, seed: u64, tuples: u64) -> Box<dyn Dataset> {
         let subjects = (tuples / 20) as u32;
         let resources = (tuples / 60) as u32;
         let hospital = Hospital { seed, subjects, resources, uuid: false };

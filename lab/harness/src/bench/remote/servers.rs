@@ -59,7 +59,7 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let memory = Scratch::new(Path::new("/dev/shm"))?;
     let home = Home {
         servers: own,
-        build: args.machine.build()?,
+        build: args.machine.build()?.for_requests_of(run.size.checks_per_request)?,
         authority: args.authority.clone(),
         nodes: args.node.clone(),
         route: None,

@@ -37,7 +37,12 @@ pub(super) struct Figures {
     pub leases: Option<LeaseLengths>,
     pub leases_by_second: Vec<LeaseLengths>,
     pub checks_per_second: f64,
+    pub percent_of_due_checks_made: f64,
+    /// The CPU time of nodes, relays, agents and workers together, writes included.
+    pub cpu_per_check_us: f64,
+    /// With `--stalls hosts`, only on the machines that lose 3% of their time.
     pub check_call_ms: Spread,
+    pub check_call_on_bad_hosts_ms: Spread,
     pub check_from_due_ms: Spread,
     pub check_call_in_bursts_ms: Spread,
     pub check_from_due_in_bursts_ms: Spread,
@@ -83,6 +88,11 @@ impl Figures {
         let slow = waits.iter().filter(|&&wait| wait > SLOW_WRITE).count();
         let counts = checks.counts;
         let seconds = checks.length.as_secs_f64();
+        let checks_per_second =
+            (counts.answered + counts.refused + counts.excused) as f64 / seconds;
+        let due = size.checks_per_second as f64 * checks.servers as f64 / size.servers as f64;
+        let members = checks.usage.iter().filter(|(role, _)| **role != Role::Driver);
+        let cores: f64 = members.map(|(_, usage)| usage.cores).sum();
         Self {
             scenario,
             servers: checks.servers,
@@ -102,7 +112,10 @@ impl Figures {
             lines_late_ms: milliseconds(checks.lines_late),
             leases: overall(&writes.leases),
             leases_by_second: writes.leases.clone(),
-            checks_per_second: (counts.answered + counts.refused + counts.excused) as f64 / seconds,
+            checks_per_second,
+            percent_of_due_checks_made: 100.0 * checks_per_second / due,
+            cpu_per_check_us: 1e6 * cores / checks_per_second,
+            check_call_on_bad_hosts_ms: Spread::of_histogram(&checks.latencies.call_on_bad_hosts),
             check_call_ms: Spread::of_histogram(&checks.latencies.call),
             check_from_due_ms: Spread::of_histogram(&checks.latencies.from_due),
             check_call_in_bursts_ms: Spread::of_histogram(&checks.latencies_in_bursts.call),

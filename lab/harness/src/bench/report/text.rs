@@ -51,6 +51,7 @@ impl Table<'_> {
             ("worst wait at a silence", figures.worst_wait_at.silence_ms.unwrap_or_default()),
             ("worst wait at a crash", figures.worst_wait_at.crash_ms.unwrap_or_default()),
             ("check, the call", figures.check_call_ms),
+            ("check, the call on bad hosts", figures.check_call_on_bad_hosts_ms),
             ("check, from due", figures.check_from_due_ms),
             ("check, by a neighbour", figures.check_fallback_ms),
             ("check in bursts, the call", figures.check_call_in_bursts_ms),
@@ -105,7 +106,12 @@ impl Table<'_> {
 
     fn checks(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Figures { checks, violations, checks_per_second: rate, recovery_ms, .. } = self.0;
-        writeln!(f, "  checks   {rate:.0} a second")?;
+        let Figures { percent_of_due_checks_made: made, cpu_per_check_us: cpu, .. } = self.0;
+        let cpu = Short(*cpu);
+        writeln!(
+            f,
+            "  checks   {rate:.0} a second, {made:.0}% of those due, {cpu} µs of CPU each"
+        )?;
         writeln!(
             f,
             "  answers  {}: {} stale, {} wrong, {} unverified",
@@ -151,6 +157,11 @@ impl Display for Line<'_> {
             from_due = figures.check_from_due_in_bursts_ms;
         }
         write!(f, " check {}/{}", Short(call.p99), Short(from_due.p99))?;
+        if figures.check_call_on_bad_hosts_ms.max > 0.0 {
+            write!(f, " (bad hosts {})", Short(figures.check_call_on_bad_hosts_ms.p99))?;
+        }
+        let cpu = Short(figures.cpu_per_check_us);
+        write!(f, " made {:.0}% at {cpu} µs", figures.percent_of_due_checks_made)?;
         write!(f, " waited {}", Short(figures.waited_per_100_000_healthy))?;
         write!(f, " refused {}", Short(figures.refused_per_100_000_healthy))?;
         write!(f, " unanswered {}", figures.unanswered)?;
@@ -161,7 +172,11 @@ impl Display for Line<'_> {
             write!(f, " back {:.0}", figures.recovery_ms)?;
         }
         if let Some(incident) = &figures.incident {
-            write!(f, " ({incident})")?;
+            write!(
+                f,
+                " (p99 during the fault {}; {incident})",
+                Short(incident.wait_during_ms.p99)
+            )?;
         }
         if let Some(LeaseLengths { shortest_ms, median_ms, longest_ms }) = figures.leases {
             write!(f, " lease {shortest_ms}/{median_ms}/{longest_ms}")?;
@@ -189,7 +204,8 @@ impl Display for Incident {
 impl Line<'_> {
     pub(super) const LEGEND: &'static str = "ms: wait p50/p99/max, worst wait at a failure p50/max, \
         slowest burst, check p99 \
-        call/from due (within bursts, if any); waited and refused per 100,000 healthy; unanswered \
+        call/from due (within bursts, if any); share of the due checks made, and all members' CPU \
+        time for each; waited and refused per 100,000 healthy; unanswered \
         on all servers; fallback p99; lease shortest/median/longest; cores by role; bad = stale + wrong";
 }
 

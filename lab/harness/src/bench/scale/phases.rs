@@ -2,7 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::BufWriter;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -19,8 +20,9 @@ use tokio::task::{spawn, spawn_blocking};
 use tokio::time::sleep;
 
 use crate::bench::data::{Data, Key, Names, Question, SHUFFLE};
+use crate::binaries::ensure_readable;
 
-const TIMEOUT: Duration = Duration::from_secs(1_200);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(1_200);
 const POLL: Duration = Duration::from_millis(10);
 const EXPIRING: u64 = 20_000;
 const BURST: u64 = 20_000;
@@ -59,18 +61,12 @@ impl<'a> Phases<'a> {
     }
 
     pub(crate) fn importer(&self) -> Process {
-        let dir = self.fleet.dir();
-        let binary = &self.fleet.config().binary;
-        let [binary, file, cluster] = [binary, &self.file, dir].map(|it| it.display().to_string());
-        let argv = vec![binary, "import".into(), file, "--cluster".into(), cluster];
-        Process::new(argv, dir.join("import.log"))
+        importer(self.fleet, &self.file)
     }
 
     /// Runs `import` to its end, and removes the file.
     pub(crate) async fn finish_import(&self, import: &Process) -> Result<()> {
-        import.start()?;
-        let status = import.ended_by(Instant::now() + TIMEOUT).await;
-        ensure!(status.is_some_and(|it| it.success()), "{}", import.log_tail());
+        import_to_its_end(import).await?;
         let file = self.file.clone();
         spawn_blocking(|| fs::remove_file(file));
         Ok(())
@@ -165,18 +161,23 @@ impl<'a> Phases<'a> {
     pub(super) async fn restart_agent(&self) -> Result<()> {
         let server = self.fleet.server(1);
         let before = fs::read(server.log())?.len();
+        self.kill_and_start(&server).await?;
+        let log = fs::read_to_string(server.log())?;
+        ensure!(!log[before..].contains("downloaded"), "it did not use its checkpoint");
+        Ok(())
+    }
+
+    pub(crate) async fn kill_and_start(&self, server: &Arc<Server>) -> Result<()> {
         let worker = Cache::open(&server.cache);
         let restarting = server.clone();
         spawn_blocking(move || restarting.restart()).await??;
         // The dead agent's region may answer for a moment yet, but not from a later position.
         let later = self.client.write(&WriteRequest::new(Vec::new())).await?.position;
         until(|| worker.status().is_ok_and(|now| now.position >= later)).await?;
-        let log = fs::read_to_string(server.log())?;
-        ensure!(!log[before..].contains("downloaded"), "it did not use its checkpoint");
-        self.await_answers(&server).await
+        self.await_answers(server).await
     }
 
-    pub(super) async fn new_agent(&self) -> Result<()> {
+    pub(crate) async fn new_agent(&self) -> Result<()> {
         let server = self.fleet.plan_server(&self.fleet.config().server)?;
         server.start()?;
         self.await_answers(&server).await
@@ -212,7 +213,7 @@ impl<'a> Phases<'a> {
     }
 
     /// Not the leader, nor the node that the canary talks to.
-    pub(super) async fn restart_node(&self, wiped: bool) -> Result<()> {
+    pub(crate) async fn restart_node(&self, wiped: bool) -> Result<()> {
         let leader = self.fleet.leader().await?;
         let nodes = self.fleet.nodes();
         let index =
@@ -232,7 +233,9 @@ impl<'a> Phases<'a> {
     /// Waits until a server answers, and holds a sample of its answers against the data.
     pub(crate) async fn await_answers(&self, server: &Server) -> Result<()> {
         let worker = Cache::open(&server.cache);
-        until(|| worker.status().is_ok()).await?;
+        let is_unreadable = |refusal| ensure_readable(refusal).is_err();
+        until(|| worker.status().err().is_none_or(is_unreadable)).await?;
+        worker.status().map(drop).or_else(ensure_readable)?;
         for key in self.sample() {
             for (question, allowed) in
                 [(Question::About(key), true), (Question::Beside(key), false)]
@@ -264,6 +267,22 @@ impl<'a> Phases<'a> {
         self.data.spell(question, &mut names);
         worker.check(&names.subject, names.action, &names.resource).ok().map(|it| it.allowed)
     }
+}
+
+/// `inforce import`, not yet started.
+pub(crate) fn importer(fleet: &Fleet, file: &Path) -> Process {
+    let dir = fleet.dir();
+    let binary = fleet.config().binary.as_path();
+    let [binary, file, cluster] = [binary, file, dir].map(|it| it.display().to_string());
+    let argv = vec![binary, "import".into(), file, "--cluster".into(), cluster];
+    Process::new(argv, dir.join("import.log"))
+}
+
+pub(crate) async fn import_to_its_end(import: &Process) -> Result<()> {
+    import.start()?;
+    let status = import.ended_by(Instant::now() + TIMEOUT).await;
+    ensure!(status.is_some_and(|it| it.success()), "{}", import.log_tail());
+    Ok(())
 }
 
 fn grant(data: Data, key: Key) -> Grant {

@@ -57,7 +57,7 @@ impl Servers {
                 let excused_tallies = self.tallies_by_site().swap_remove(site);
                 Some(LocalFault { fault, server: None, processes: &[], excused_tallies })
             }
-            Victim::AllNodes | Victim::SlowNode => None,
+            Victim::AllNodes | Victim::SlowNode | Victim::Cores => None,
             Victim::Leader | Victim::Follower => {
                 let node =
                     if fault.victim == Victim::Leader { nodes.first() } else { nodes.last() };
@@ -78,6 +78,16 @@ impl Servers {
         events.sort_by_key(|&(at, is_end, _)| (at, is_end));
         for (at, is_end, local) in events {
             sleep_until(begin + at);
+            if local.fault.harm == FaultKind::Freeze {
+                let mut frozen = self.frozen.lock();
+                for pid in local.processes.iter().map(Process::pid) {
+                    if is_end {
+                        frozen.remove(&pid)
+                    } else {
+                        frozen.insert(pid)
+                    };
+                }
+            }
             if is_end {
                 local.end()?;
                 self.excuse(local, clock::now() + GRACE);

@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use inforce_faults::Proxy;
 use serde::{Deserialize, Serialize};
 
-use crate::bench::board::{Count, Latency, Tallies};
+use crate::bench::board::{Count, Latency, SHARDS, Shards, Tallies};
 use crate::bench::histogram::Histogram;
 use crate::bench::news::Cue;
 use crate::bench::usage::{Role, Usage};
@@ -61,10 +61,19 @@ pub(crate) struct Violations {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Latencies {
+    /// Without the calls on bad hosts.
     pub call: Histogram,
+    pub call_on_bad_hosts: Histogram,
     pub from_due: Histogram,
     /// Of the calls that a neighbour answered, on faulty servers too.
     pub fallback: Histogram,
+}
+
+/// The workers' tallies, and who has which of their histograms.
+#[derive(Clone, Copy)]
+pub(super) struct Source<'a> {
+    pub tallies: &'a Tallies,
+    pub shards: Shards,
 }
 
 impl Checks {
@@ -142,18 +151,18 @@ impl Violations {
 }
 
 impl Latencies {
-    fn read(tallies: &Tallies) -> Self {
-        let call = Latency::Call;
-        let from_due = Latency::FromDue;
+    fn read(Source { tallies, shards }: Source<'_>) -> Self {
         Self {
-            call: tallies.histogram(call),
-            from_due: tallies.histogram(from_due),
+            call: tallies.histogram(Latency::Call, shards.on_hosts(false)),
+            call_on_bad_hosts: tallies.histogram(Latency::Call, shards.on_hosts(true)),
+            from_due: tallies.histogram(Latency::FromDue, 0..SHARDS),
             fallback: tallies.fallbacks(),
         }
     }
 
     fn add(&mut self, more: &Self) {
         self.call.add(&more.call);
+        self.call_on_bad_hosts.add(&more.call_on_bad_hosts);
         self.from_due.add(&more.from_due);
         self.fallback.add(&more.fallback);
     }
@@ -161,6 +170,7 @@ impl Latencies {
     fn since(&self, earlier: &Self) -> Self {
         Self {
             call: self.call.since(&earlier.call),
+            call_on_bad_hosts: self.call_on_bad_hosts.since(&earlier.call_on_bad_hosts),
             from_due: self.from_due.since(&earlier.from_due),
             fallback: self.fallback.since(&earlier.fallback),
         }
@@ -168,10 +178,10 @@ impl Latencies {
 }
 
 impl SiteChecks {
-    fn read(tallies: &Tallies, sites: &[Range<usize>]) -> Vec<Self> {
+    fn read(Source { tallies, shards }: Source<'_>, sites: &[Range<usize>]) -> Vec<Self> {
         let read = |(site, workers): (usize, &Range<usize>)| Self {
             counts: Counts::of(tallies, workers.clone()),
-            call: tallies.histogram_of_site(Latency::Call, site, sites.len()),
+            call: tallies.histogram(Latency::Call, shards.of_site(site)),
         };
         sites.iter().enumerate().map(read).collect()
     }
@@ -183,24 +193,24 @@ impl SiteChecks {
 
 /// Records from `begin` until the cue to end. `sites` has the tallies of each.
 pub(super) fn record(
-    tallies: &Tallies,
+    source @ Source { tallies, .. }: Source<'_>,
     sites: &[Range<usize>],
     cues: &Receiver<Cue>,
     begin: Instant,
 ) -> Result<Checks> {
     let mut checks = Checks::default();
     let first = Counts::read(tallies);
-    let at_begin = Latencies::read(tallies);
-    let sites_at_begin = SiteChecks::read(tallies, sites);
+    let at_begin = Latencies::read(source);
+    let sites_at_begin = SiteChecks::read(source, sites);
     Proxy::take_worst_lateness();
     let mut previous = first;
     let mut before_burst = Latencies::default();
     loop {
         let slot_ends = begin + SLOT * (checks.timeline.len() as u32 + 1);
         match cues.recv_timeout(slot_ends.saturating_duration_since(Instant::now())) {
-            Ok(Cue::BurstBegins) => before_burst = Latencies::read(tallies),
+            Ok(Cue::BurstBegins) => before_burst = Latencies::read(source),
             Ok(Cue::BurstEnds) => {
-                checks.latencies_in_bursts.add(&Latencies::read(tallies).since(&before_burst));
+                checks.latencies_in_bursts.add(&Latencies::read(source).since(&before_burst));
             }
             Ok(Cue::End) => break,
             Err(RecvTimeoutError::Timeout) => {
@@ -215,8 +225,8 @@ pub(super) fn record(
     }
     checks.length = begin.elapsed();
     checks.counts = Counts::read(tallies).since(first);
-    checks.latencies = Latencies::read(tallies).since(&at_begin);
-    let by_site = SiteChecks::read(tallies, sites).into_iter().zip(&sites_at_begin);
+    checks.latencies = Latencies::read(source).since(&at_begin);
+    let by_site = SiteChecks::read(source, sites).into_iter().zip(&sites_at_begin);
     checks.sites = by_site.map(|(now, before)| now.since(before)).collect();
     checks.lines_late = Proxy::take_worst_lateness();
     Ok(checks)

@@ -10,9 +10,10 @@ use inforce_link::{Authority, Identity, NodeAddress};
 use inforce_local::{Port, Process};
 
 use super::Home;
-use crate::bench::board::Tallies;
+use crate::bench::board::Shards;
 use crate::bench::sites::Site;
 use crate::bench::size::{Shape, Size};
+use crate::binaries::Build;
 
 /// With a quarter of the fleet down at random, 1 server in 65,000 has lost all of these.
 const NEIGHBOURS: usize = 8;
@@ -76,9 +77,10 @@ impl Server {
         let tallies = first_tally..first_tally + size.workers;
         // Only the workers of a build that has relays know this flag.
         let shard = |tally| {
-            let site = site.filter(|_| size.geography.has_relays());
-            let shard = site.map(|site| Tallies::shard(tally, site, home.sites.len()));
-            Vec::from_iter(shard.map(|shard| format!("--shard={shard}")))
+            let is_on_bad_host = size.is_on_bad_host(number);
+            let shard = Shards::of(size).for_worker(tally, site.unwrap_or(0), is_on_bad_host);
+            let is_needed = size.geography.has_relays() || size.stalls.is_some();
+            Vec::from_iter(is_needed.then(|| format!("--shard={shard}")))
         };
         let flags = |tally| [cache.clone(), neighbours(ports, here, tally), shard(tally)].concat();
         let workers = tallies.map(|tally| worker(home, size, tally, &flags(tally))).collect();
@@ -154,7 +156,10 @@ fn worker(home: &Home, size: &Size, tally: usize, cache: &[String]) -> Process {
         format!("--grants={}", size.grants),
         format!("--rate={}", size.checks_per_second as f64 / size.all_workers() as f64),
     ];
-    home.process(size, &home.build.worker, "workers", own.into_iter().chain(cache.iter().cloned()))
+    let together = size.checks_per_request;
+    let together = (together > 1).then(|| format!("{}={together}", Build::REQUESTS_FLAG));
+    let args = own.into_iter().chain(together).chain(cache.iter().cloned());
+    home.process(size, &home.build.worker, "workers", args)
 }
 
 /// The address from which this machine reaches `node`. Other servers can reach it there too.

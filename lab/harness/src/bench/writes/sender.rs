@@ -11,10 +11,11 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use h2::client::SendRequest;
-use http::header::AUTHORIZATION;
+use http::header::{AUTHORIZATION, CONTENT_TYPE};
 use http::request::Builder;
-use http::{HeaderValue, Method, StatusCode, Uri};
+use http::{HeaderValue, Method, StatusCode, Uri, uri};
 use inforce_local::{Fleet, Node};
+use inforce_worker::Question;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
@@ -22,6 +23,8 @@ use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
+
+use super::readers::Readers;
 
 const WINDOW_BYTES: u32 = 1 << 30;
 
@@ -39,8 +42,8 @@ struct Shared {
     servers: Vec<Connection>,
 }
 
-/// One connection, for requests to one path.
-struct Connection {
+/// One connection, mostly for requests to one path.
+pub(super) struct Connection {
     requests: SendRequest<Bytes>,
     uri: Uri,
 }
@@ -68,9 +71,20 @@ impl Fact {
     /// The members of the JSON object that grants it, or else revokes it.
     pub(super) fn change(self, grants: bool) -> String {
         let [subject, resource] = self.names();
-        let op = if grants { "grant" } else { "revoke" };
-        format!(r#""op":"{op}","subject":"{subject}","action":"read","resource":"{resource}""#)
+        change([&subject, "read", &resource], grants)
     }
+
+    /// Fails if a server contradicts what has been acknowledged about it.
+    pub(super) fn verify(self, readers: &Readers, is_granted: bool) -> Result<()> {
+        let [subject, resource] = self.names();
+        readers.verify(self.1, Question::new(&subject, "read", &resource), is_granted)
+    }
+}
+
+/// The members of the JSON object that makes a grant, or else revokes it. The names need no escapes.
+pub(super) fn change([subject, action, resource]: [&str; 3], grants: bool) -> String {
+    let op = if grants { "grant" } else { "revoke" };
+    format!(r#""op":"{op}","subject":"{subject}","action":"{action}","resource":"{resource}""#)
 }
 
 /// The body of a request with a new id.
@@ -83,8 +97,14 @@ pub(super) fn request(changes: impl IntoIterator<Item = String>) -> Bytes {
     (body + "]}").into()
 }
 
+pub(super) fn bearer(fleet: &Fleet) -> Result<HeaderValue> {
+    Ok(format!("Bearer {}", fleet.token()).parse()?)
+}
+
+/// What connects to the nodes' HTTP ports, if those have TLS.
 #[expect(deprecated, reason = "the post-quantum provider needs more than Rust to build")]
-fn trusting(certificate: &str) -> Result<TlsConnector> {
+pub(super) fn trusting(fleet: &Fleet) -> Result<Option<TlsConnector>> {
+    let Some(certificate) = &fleet.config().http_certificate else { return Ok(None) };
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_slice(certificate.as_bytes())?)?;
     let builder =
@@ -92,11 +112,11 @@ fn trusting(certificate: &str) -> Result<TlsConnector> {
     let builder = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots);
     let mut config = builder.with_no_client_auth();
     config.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(Arc::new(config).into())
+    Ok(Some(Arc::new(config).into()))
 }
 
 impl Connection {
-    async fn open(url: &str, path: &str, tls: Option<&TlsConnector>) -> Result<Self> {
+    pub(super) async fn open(url: &str, path: &str, tls: Option<&TlsConnector>) -> Result<Self> {
         let socket = TcpStream::connect(url.split_once("://").map_or(url, |it| it.1)).await?;
         socket.set_nodelay(true)?;
         let socket = match tls {
@@ -110,8 +130,12 @@ impl Connection {
         Ok(Self { requests, uri: format!("{url}{path}").parse()? })
     }
 
-    async fn post(&self, head: Builder, body: Bytes) -> Result<(StatusCode, Vec<u8>)> {
-        let head = head.method(Method::POST).uri(&self.uri).body(())?;
+    pub(super) async fn post(&self, head: Builder, body: Bytes) -> Result<(StatusCode, Vec<u8>)> {
+        self.call(head.method(Method::POST).uri(&self.uri), body).await
+    }
+
+    async fn call(&self, head: Builder, body: Bytes) -> Result<(StatusCode, Vec<u8>)> {
+        let head = head.body(())?;
         let (reply, mut upload) = self.requests.clone().ready().await?.send_request(head, false)?;
         upload.send_data(body, true)?;
         let (head, mut download) = reply.await?.into_parts();
@@ -130,14 +154,14 @@ impl Sender {
         node: &Node,
         connections: NonZeroUsize,
     ) -> Result<Self> {
-        let tls = fleet.config().http_certificate.as_deref().map(trusting).transpose()?;
+        let tls = trusting(fleet)?;
         let connections = (0..connections.get())
             .map(|_| Connection::open(&node.url, "/v1/changes", tls.as_ref()));
         let urls = Vec::from_iter(fleet.servers().iter().filter_map(|it| it.url.clone()));
         ensure!(!urls.is_empty(), "no agent answers over HTTP");
         Ok(Self(Arc::new(Shared {
             connections: try_join_all(connections).await?,
-            bearer: format!("Bearer {}", fleet.token()).parse()?,
+            bearer: bearer(fleet)?,
             servers: try_join_all(urls.iter().map(|it| Connection::open(it, "/v1/check", None)))
                 .await?,
         })))
@@ -150,6 +174,25 @@ impl Sender {
         let (status, reply) = connection.post(head, body).await?;
         ensure!(status.is_success(), "a write failed: {}", String::from_utf8_lossy(&reply));
         Ok(())
+    }
+
+    /// Sends an identity provider's request, and returns the reply.
+    pub(super) async fn scim(
+        &self,
+        client: usize,
+        method: Method,
+        path: &str,
+        document: Option<Value>,
+    ) -> Result<Value> {
+        let connection = &self.0.connections[client % self.0.connections.len()];
+        let uri = uri::Builder::from(connection.uri.clone());
+        let uri = uri.path_and_query(format!("/scim/v2/{path}")).build()?;
+        let head = Builder::new().method(method).uri(uri).header(AUTHORIZATION, &self.0.bearer);
+        let head = head.header(CONTENT_TYPE, "application/scim+json");
+        let body = document.map(|it| it.to_string()).unwrap_or_default();
+        let (status, reply) = connection.call(head, body.into()).await?;
+        ensure!(status.is_success(), "{path} failed: {}", String::from_utf8_lossy(&reply));
+        Ok(serde_json::from_slice(&reply)?)
     }
 
     pub(super) async fn set(&self, client: usize, fact: Fact, is_granted: bool) -> Result<()> {

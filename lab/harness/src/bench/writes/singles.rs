@@ -4,13 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 use inforce_local::Fleet;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::readers::Readers;
+use super::roamer::Roamer;
 use super::sender::{Fact, Sender, request};
-use super::{Args, nodes_cpu};
+use super::{Args, cores_of_the_nodes, nodes_cpu};
 use crate::bench::rows::{Figure, Times};
 
 /// Long enough for every thread to fall asleep.
@@ -19,6 +22,8 @@ const IDLE_GAP: Duration = Duration::from_millis(5);
 const STEADY_GAP: Duration = Duration::from_millis(2);
 
 const RATE_CLIENTS: usize = 2_000;
+
+const PATIENCE: Duration = Duration::from_millis(250);
 
 /// The servers are asked about one write in this many: at the highest rates, and in an open loop.
 const VERIFY_EVERY: usize = 101;
@@ -43,9 +48,7 @@ pub(super) async fn steady(fleet: &Fleet, sender: &Sender, args: &Args) -> Resul
     let began = Instant::now();
     let before = nodes_cpu(fleet);
     let waits = open_loop(sender, "steady", STEADY_GAP, || began.elapsed() < args.length).await?;
-    let cores = (nodes_cpu(fleet) - before).div_duration_f64(began.elapsed());
-    let cores =
-        Figure { name: "cores of the nodes", value: (cores * 100.0).round() / 100.0, unit: "" };
+    let cores = cores_of_the_nodes(nodes_cpu(fleet) - before, began.elapsed());
     let mut times = Times::default();
     waits.into_iter().for_each(|wait| times.record(wait));
     Ok([cores].into_iter().chain(times.figures()).collect())
@@ -99,17 +102,15 @@ pub(super) async fn rate(fleet: &Fleet, sender: &Sender, args: &Args) -> Result<
         })
     };
     let writes: usize = join((0..clients).map(client).collect()).await?.into_iter().sum();
-    let rate = writes as f64 / began.elapsed().as_secs_f64();
+    let rate = Figure::rate(writes, began.elapsed());
     let cpu = (nodes_cpu(fleet) - before) / writes as u32;
-    Ok([Figure::count("a second", rate as u64), Figure::time("the nodes' CPU for each", cpu)])
+    Ok([rate, Figure::time("the nodes' CPU for each", cpu)])
 }
 
 pub(super) async fn burst(sender: &Sender, args: &Args) -> Result<[Figure; 1]> {
     let facts = || (0..args.burst).map(|number| Fact("burst", number));
-    sender.send(0, request(facts().map(|it| it.change(true)))).await?;
-    let bodies: Arc<[_]> = facts().map(|it| request([it.change(false)])).collect();
+    let bodies: Arc<[_]> = prepare_revocations(sender, facts).await?.into();
     let clients = args.clients.map_or(args.burst, usize::from);
-    sleep(Duration::from_secs(1)).await;
     let began = Instant::now();
     let revoke = |client| {
         let sender = sender.clone();
@@ -127,6 +128,44 @@ pub(super) async fn burst(sender: &Sender, args: &Args) -> Result<[Figure; 1]> {
     Ok([Figure::time("took", took)])
 }
 
-async fn join<T>(tasks: Vec<JoinHandle<Result<T>>>) -> Result<Vec<T>> {
+/// The same in an open loop over all nodes, from clients that leave a slow one. Each wait counts from
+/// the burst's start.
+pub(super) async fn impatient(fleet: &Fleet, sender: &Sender, args: &Args) -> Result<Vec<Figure>> {
+    let facts = || (0..args.burst).map(|number| Fact("impatient", number));
+    let bodies = prepare_revocations(sender, facts).await?;
+    let roamer = Roamer::connect(fleet, args.connections, args.patience.or(Some(PATIENCE))).await?;
+    let readers = Readers::open(fleet);
+    let term = fleet.client().status().await?.term;
+    let began = Instant::now();
+    let revoke = |(fact, body): (Fact, Bytes)| {
+        let roamer = roamer.clone();
+        let readers = readers.clone();
+        tokio::spawn(async move {
+            roamer.send(fact.1, body).await?;
+            let wait = began.elapsed();
+            fact.verify(&readers, false).map(|()| wait)
+        })
+    };
+    let mut times = Times::default();
+    let waits = join(facts().zip(bodies).map(revoke).collect()).await?;
+    waits.into_iter().for_each(|wait| times.record(wait));
+    let mut figures = times.figures_with_longest();
+    figures.push(Figure::count("retries", roamer.retries()));
+    figures.push(Figure::count("elections", fleet.client().status().await?.term - term));
+    figures.extend(readers.figures());
+    Ok(figures)
+}
+
+/// Grants the `facts` and lets the fleet come to rest. Returns a request that revokes each.
+async fn prepare_revocations<I: Iterator<Item = Fact>>(
+    sender: &Sender,
+    facts: impl Fn() -> I,
+) -> Result<Vec<Bytes>> {
+    sender.send(0, request(facts().map(|it| it.change(true)))).await?;
+    sleep(Duration::from_secs(1)).await;
+    Ok(facts().map(|it| request([it.change(false)])).collect())
+}
+
+pub(super) async fn join<T>(tasks: Vec<JoinHandle<Result<T>>>) -> Result<Vec<T>> {
     try_join_all(tasks).await?.into_iter().collect()
 }
