@@ -35,7 +35,7 @@ pub(crate) const INTEGRATION: Selection = Selection {
     build: "tests",
     programs: Program::is_integration,
     ignored: &[],
-    leases: &[Leases::Adaptive],
+    leases: Leases::Adaptive,
     setup: || Ok(String::new()),
 };
 
@@ -54,7 +54,7 @@ pub(crate) const fn ignored(ignored: &'static [&'static str]) -> Selection {
     Selection { ignored, ..INTEGRATION }
 }
 
-/// Runs each test twice: with adaptive leases, and with fixed ones.
+/// Runs each test with adaptive leases, and then with fixed ones if that could differ.
 pub(crate) const fn both_leases(selection: Selection) -> Selection {
-    Selection { leases: &[Leases::Adaptive, Leases::Fixed], ..selection }
+    Selection { leases: Leases::Both, ..selection }
 }

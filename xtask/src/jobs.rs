@@ -11,6 +11,7 @@ use anyhow::{Result, anyhow};
 use crate::cores;
 use crate::needs::Lacking;
 use crate::schedule::{Claim, Schedule, Step};
+use crate::share::Share;
 use crate::shell::{Meter, logged};
 
 pub(crate) const LOGS: &str = "target/logs";
@@ -72,7 +73,7 @@ struct Entry {
 }
 
 pub(crate) struct Jobs {
-    cores: Vec<usize>,
+    share: Share,
     schedule: Schedule,
     entries: Vec<Entry>,
     started: Instant,
@@ -80,9 +81,9 @@ pub(crate) struct Jobs {
 
 impl Jobs {
     pub(crate) fn new() -> Result<Self> {
-        let cores = cores::allowed()?;
-        let schedule = Schedule::new(cores.len());
-        Ok(Self { cores, schedule, entries: Vec::new(), started: Instant::now() })
+        let share = Share::wait_for(cores::allowed()?)?;
+        let schedule = Schedule::new(share.cores().len());
+        Ok(Self { share, schedule, entries: Vec::new(), started: Instant::now() })
     }
 
     /// Returns the number by which later claims name the job.
@@ -117,7 +118,9 @@ impl Jobs {
                 self.end(job, result);
             }
             if pinned.elapsed() >= PIN_EVERY {
+                let used = self.schedule.resize(self.share.seek());
                 self.pin_builds();
+                self.share.keep(used);
                 pinned = Instant::now();
             }
             if reported.elapsed() >= PROGRESS_EVERY {
@@ -136,7 +139,7 @@ impl Jobs {
             }
             match step {
                 Step::Start { job, cores } => {
-                    let work = self.prepare(job, self.cores[cores].to_vec());
+                    let work = self.prepare(job, self.share.cores()[cores].to_vec());
                     let results = results.clone();
                     thread::spawn(move || {
                         let result = catch_unwind(AssertUnwindSafe(work));
@@ -165,7 +168,7 @@ impl Jobs {
         let builds = self.schedule.running_builds();
         let shells = Vec::from_iter(builds.filter_map(|job| self.entries[job].meter.shell()));
         if !shells.is_empty() {
-            cores::pin_trees(shells, &self.cores[self.schedule.cores_of_builds()]);
+            cores::pin_trees(shells, &self.share.cores()[self.schedule.cores_of_builds()]);
         }
     }
 

@@ -1,5 +1,6 @@
 //! The project's build and test tasks. `cargo xtask test` is all that CI runs.
 
+mod areas;
 mod builds;
 mod cores;
 mod dependencies;
@@ -13,6 +14,7 @@ mod report;
 mod rust_tests;
 mod schedule;
 mod sdks;
+mod share;
 mod shell;
 mod soak;
 mod stage;

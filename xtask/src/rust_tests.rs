@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
+use crate::areas::Area;
 use crate::jobs::{Job, LOGS, Name};
 use crate::schedule::{Claim, Kind};
 use crate::shell::{FIXED_LEASES, read, sh};
@@ -22,15 +23,18 @@ pub(crate) struct Selection {
     pub(crate) programs: fn(&Program) -> bool,
     /// If there are any, only the ignored tests whose names start so. Each must match a test.
     pub(crate) ignored: &'static [&'static str],
-    pub(crate) leases: &'static [Leases],
+    pub(crate) leases: Leases,
     /// Shell statements to run before each test.
     pub(crate) setup: fn() -> Result<String>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Leases {
     Adaptive,
     Fixed,
+    /// Adaptive, and then fixed if that could differ. Fixed leases are renewed in another way, so
+    /// faults take other paths.
+    Both,
 }
 
 /// A test program, as cargo describes it.
@@ -56,15 +60,17 @@ pub(crate) fn build(name: &str, targets: &str) -> Result<()> {
 }
 
 impl Selection {
-    pub(crate) fn jobs(&self, stage: &str) -> Result<Vec<Job>> {
+    /// With an `area`, only those slow tests that belong to it.
+    pub(crate) fn jobs(&self, stage: &str, area: Option<&Area>) -> Result<Vec<Job>> {
         let setup = soak::exports() + &(self.setup)()?;
         let mut unmatched = self.ignored.to_vec();
         let mut jobs = Vec::new();
         for program in self.programs()? {
             for test in self.tests(&program)? {
                 unmatched.retain(|start| !test.starts_with(start));
-                for &leases in self.leases {
-                    jobs.push(program.job(stage, &test, leases, &setup)?);
+                let test = program.test(stage, &test, &setup)?;
+                if !program.is_slow() || area.is_none_or(|area| area.has(&test.name)) {
+                    jobs.push(test.job(self.leases));
                 }
             }
         }
@@ -102,6 +108,12 @@ impl Program {
         self.target.kind == ["test"]
     }
 
+    /// Whether only some areas run it. The fuzzer and the models are unit tests only in form.
+    fn is_slow(&self) -> bool {
+        let is_in = |package: &str| self.manifest_path.ends_with(format!("{package}/Cargo.toml"));
+        self.is_integration() || is_in("lab/fuzz") || is_in("lab/models")
+    }
+
     /// Whether its tests start nodes and servers. The log's clusters have neither, nor any lease.
     pub(crate) fn has_leases(&self) -> bool {
         self.target.name == "cluster" && !self.manifest_path.ends_with("log/Cargo.toml")
@@ -112,29 +124,51 @@ impl Program {
         Ok(list.lines().filter_map(|it| it.strip_suffix(": test")).map(str::to_owned).collect())
     }
 
-    fn job(&self, stage: &str, test: &str, leases: Leases, setup: &str) -> Result<Job> {
+    fn test(&self, stage: &str, test: &str, setup: &str) -> Result<Test> {
         let package = self.manifest_path.parent().context("a manifest has a directory")?;
         let short = package.file_name().map_or(package, Path::new).display();
-        let full_name = format!("{short}/{} {test}", self.target.name);
-        let (rank, cores) = weights::of(&full_name);
-        let nice = weights::priority(&full_name);
-        let (export, suffix) = match leases {
-            Leases::Adaptive => ("", ""),
-            Leases::Fixed => (FIXED_LEASES, " (fixed)"),
-        };
+        let name = format!("{short}/{} {test}", self.target.name);
+        let nice = weights::priority(&name);
         let line = format!(
-            "{export}{setup}cd '{}'; {nice}timeout --foreground --verbose {HANG} '{}' --include-ignored --exact '{test}'",
+            "{setup}cd '{}'; {nice}timeout --foreground --verbose {HANG} '{}' --include-ignored --exact '{test}'",
             package.display(),
             self.executable.display()
         );
-        let name = Name { stage: stage.into(), test: Some(format!("{full_name}{suffix}")) };
+        Ok(Test { stage: stage.into(), name, line })
+    }
+}
+
+/// One Rust test, and the line of shell that runs it.
+struct Test {
+    stage: String,
+    name: String,
+    line: String,
+}
+
+impl Test {
+    fn job(self, leases: Leases) -> Job {
+        let (rank, cores) = weights::of(&self.name);
+        let (export, suffix) = match leases {
+            Leases::Adaptive => ("", ""),
+            Leases::Both => ("export INFORCE_TEST_LEASES=adaptive;", ""),
+            Leases::Fixed => (FIXED_LEASES, " (fixed)"),
+        };
+        let name = Name { stage: self.stage.clone(), test: Some(format!("{}{suffix}", self.name)) };
         let claim = Claim { kind: Kind::Test { rank }, cores, after: vec![] };
         let log = name.clone();
         let work = move || {
-            sh(&line)?;
-            ensure!(log.printed().contains("test result: ok. 1 passed"), "the test did not run");
-            Ok(vec![])
+            sh(&format!("{export}{}", self.line))?;
+            let printed = log.printed();
+            ensure!(printed.contains("test result: ok. 1 passed"), "the test did not run");
+            let again = leases == Leases::Both && self.may_differ(&printed);
+            Ok(Vec::from_iter(again.then(|| self.job(Leases::Fixed))))
         };
-        Ok(Job { name, claim, work: Box::new(work) })
+        Job { name, claim, work: Box::new(work) }
+    }
+
+    /// Whether fixed leases could change a test that has `printed` this with adaptive ones. The
+    /// laboratory's tests do not say, and nearly all have servers.
+    fn may_differ(&self, printed: &str) -> bool {
+        printed.contains("the kind of lease matters") || self.name.starts_with("harness/cluster ")
     }
 }

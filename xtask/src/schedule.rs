@@ -5,6 +5,10 @@
 //! pass to the tests, and go back only while no test runs. The tests share their cores as one
 //! pool, since most of them idle between short bursts. Each has a weight in cores, and starts once
 //! what it needs is built and the weights of the running tests leave room for it.
+//!
+//! "The machine" is [this run's share](crate::share) of the cores, which can grow and shrink. A
+//! running test is never moved or squeezed. When the share shrinks, new tests keep to what will be
+//! left, and the other cores are given up once the last test that may use them has ended.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -56,14 +60,39 @@ enum State {
 pub(crate) struct Schedule {
     claims: Vec<Claim>,
     states: Vec<State>,
+    /// How many cores each test was started on, from the first core on.
+    reach: Vec<usize>,
     machine: usize,
+    /// What `machine` is to become. It is never more.
+    share: usize,
     /// The tests have the cores below this, and the builds have the others.
     pool: usize,
 }
 
 impl Schedule {
     pub(crate) fn new(machine: usize) -> Self {
-        Self { claims: Vec::new(), states: Vec::new(), machine, pool: 0 }
+        Self {
+            claims: Vec::new(),
+            states: Vec::new(),
+            reach: Vec::new(),
+            machine,
+            share: machine,
+            pool: 0,
+        }
+    }
+
+    /// Goes over to the first `share` cores. Returns how many it still uses, which is more than
+    /// `share` while a running test needs them.
+    pub(crate) fn resize(&mut self, share: usize) -> usize {
+        assert!(share > 0);
+        self.share = share;
+        let pool = self.pool.min(share.saturating_sub(self.claimed_by_builds()));
+        if self.running().all(|job| self.reach[job] <= pool) {
+            self.pool = pool;
+            self.machine = share;
+        }
+        self.machine = self.machine.max(share);
+        self.machine
     }
 
     /// Returns the job's number.
@@ -73,6 +102,7 @@ impl Schedule {
         assert!(self.pool == 0 || claim.rank().is_some(), "a late build might find no core");
         self.claims.push(claim);
         self.states.push(State::Waiting);
+        self.reach.push(0);
         job
     }
 
@@ -128,14 +158,14 @@ impl Schedule {
             self.ready().filter_map(|job| Some((self.claims[job].rank()?, job))).min()?;
         let running = self.running().map(|job| &self.claims[job]);
         let taken: usize = running.filter(|it| it.rank().is_some()).map(|it| it.cores).sum();
-        let pool = self.machine.saturating_sub(self.claimed_by_builds());
+        let pool = self.share.saturating_sub(self.claimed_by_builds());
         let fits = pool >= SMALLEST_POOL && taken + self.claims[job].cores + SPARE <= pool;
-        let has_the_machine = taken == 0 && pool == self.machine;
+        let has_the_machine = taken == 0 && pool == self.share;
         if !fits && !has_the_machine {
             return None;
         }
-        assert!(pool >= self.pool, "a build would get a running test's core");
-        self.pool = pool;
+        self.pool = self.pool.max(pool);
+        self.reach[job] = pool;
         Some(Step::Start { job, cores: 0..pool })
     }
 
@@ -232,6 +262,31 @@ mod tests {
         let mut it = schedule(8, [test(2, 1, &[]), test(1, 4, &[]), test(0, 4, &[])]);
         assert_eq!(after(&mut it, &[]), [start(2, 0..8)]);
         assert_eq!(after(&mut it, &[2]), [start(1, 0..8), start(0, 0..8)]);
+    }
+
+    #[test]
+    fn a_share_shrinks_only_once_no_test_uses_the_rest() {
+        let mut it =
+            schedule(32, [test(0, 7, &[]), test(0, 7, &[0]), test(0, 7, &[]), test(0, 7, &[0])]);
+        assert_eq!(after(&mut it, &[]), [start(0, 0..32), start(2, 0..32)]);
+        assert_eq!(it.resize(16), 32);
+        assert_eq!(after(&mut it, &[0]), [start(1, 0..16)]);
+        assert_eq!(it.resize(16), 32);
+        assert_eq!(after(&mut it, &[2]), [start(3, 0..16)]);
+        assert_eq!(it.resize(16), 16);
+    }
+
+    #[test]
+    fn builds_keep_off_the_tests_while_a_share_changes() {
+        let mut it =
+            schedule(32, [build("a", 4), test(0, 2, &[]), test(0, 2, &[1]), test(0, 2, &[2])]);
+        assert_eq!(after(&mut it, &[]), [start(0, 0..32), start(1, 0..28)]);
+        assert_eq!((it.resize(16), it.cores_of_builds()), (32, 28..32));
+        assert_eq!(after(&mut it, &[1]), [start(2, 0..12)]);
+        assert_eq!((it.resize(16), it.cores_of_builds()), (16, 12..16));
+        assert_eq!((it.resize(24), it.cores_of_builds()), (24, 12..24));
+        assert_eq!(after(&mut it, &[2]), [start(3, 0..20)]);
+        assert_eq!(it.cores_of_builds(), 20..24);
     }
 
     #[test]

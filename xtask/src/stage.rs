@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 
+use crate::areas::Area;
 use crate::jobs::{Job, Jobs, Name};
 use crate::needs::{self, Need};
 use crate::rust_tests::Selection;
@@ -17,6 +18,7 @@ pub(crate) struct Stage {
     after: &'static [Stage],
     cores: usize,
     work: Work,
+    area: Option<&'static Area>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +54,7 @@ impl Stage {
     }
 
     const fn new(name: &'static str, work: Work) -> Self {
-        Self { name, quick: false, needs: &[], after: &[], cores: 1, work }
+        Self { name, quick: false, needs: &[], after: &[], cores: 1, work, area: None }
     }
 
     /// Makes it part of `--quick`.
@@ -72,6 +74,11 @@ impl Stage {
     /// How many cores it keeps busy.
     pub(crate) const fn cores(self, cores: usize) -> Self {
         Self { cores, ..self }
+    }
+
+    /// Leaves out its Rust tests of other areas.
+    pub(crate) const fn within(self, area: &'static Area) -> Self {
+        Self { area: Some(area), ..self }
     }
 
     pub(crate) fn waits_for(&self, build: &Self) -> bool {
@@ -94,7 +101,7 @@ impl Stage {
     }
 
     fn add(&self, jobs: &mut Jobs, is_input: bool) -> usize {
-        let Self { name, work, cores, .. } = *self;
+        let Self { name, work, cores, area, .. } = *self;
         if let Some(job) = jobs.find(name) {
             return job;
         }
@@ -107,7 +114,7 @@ impl Stage {
         };
         let work = move || {
             match work {
-                Work::Tests(selection) => return selection.jobs(name),
+                Work::Tests(selection) => return selection.jobs(name, area),
                 Work::Build { run, .. } | Work::Timed(run) => run()?,
             }
             if is_input {

@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use crate::builds::{self, BINARIES, UNIT_TESTS, WITH_BINARY, tests, with_binaries};
 use crate::needs::{CURL, NODE, Need, OPENSSL};
-use crate::rust_tests::{Leases, Program, Selection};
+use crate::rust_tests::Selection;
 use crate::shell::{FIXED_LEASES, sh};
 use crate::stage::Stage;
 use crate::{dependencies, deploy, dist, lints, sdks, soak, standards};
@@ -54,8 +54,7 @@ pub(crate) const STAGES: &[Stage] = &[
     standards::NGINX,
     standards::ENVOY,
     tests("guests", GUESTS).needs(GUESTS_NEED),
-    tests("integration", builds::INTEGRATION).needs(CLUSTERS_NEED),
-    tests("fixed-leases", FIXED).needs(CLUSTERS_NEED),
+    INTEGRATION,
     Stage::tests("unit", UNIT).after(&[UNIT_TESTS]).quick(),
     // Nothing waits for these, so they come last in their lanes.
     lints::FMT,
@@ -72,9 +71,8 @@ pub(crate) const STAGES: &[Stage] = &[
 
 const UNIT: Selection = Selection { build: "unit", programs: |_| true, ..builds::INTEGRATION };
 
-/// The cluster tests again. Fixed leases are renewed in another way, so faults take other paths.
-const FIXED: Selection =
-    Selection { programs: Program::has_leases, leases: &[Leases::Fixed], ..builds::INTEGRATION };
+pub(crate) const INTEGRATION: Stage =
+    tests("integration", builds::both_leases(builds::INTEGRATION)).needs(CLUSTERS_NEED);
 
 /// If the machine has the kernel installed, apt fetches only the package that names it.
 const GUESTS: Selection = Selection {

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 
+use crate::areas::{self, Area};
 use crate::builds::BINARIES;
 use crate::jobs::Jobs;
 use crate::stage::Stage;
@@ -14,6 +15,9 @@ pub(crate) struct Args {
     /// Leave out the stages that take minutes
     #[arg(long)]
     quick: bool,
+    /// Run the lints, the unit tests, and the tests of one area of the product
+    #[arg(long, conflicts_with_all = ["quick", "stages"], value_parser = areas::parser())]
+    area: Option<&'static Area>,
     /// Only say what would be fetched
     #[arg(long)]
     dry_run: bool,
@@ -22,7 +26,10 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let mut chosen = choose(STAGES, &args.stages)?;
+    let mut chosen = match args.area {
+        Some(area) => area.stages(),
+        None => choose(STAGES, &args.stages)?,
+    };
     chosen.retain(|stage| stage.quick || !args.quick);
     ensure!(!chosen.is_empty(), "none of these stages is quick");
     announce(&chosen);

@@ -84,7 +84,7 @@ impl Cluster {
         let _turn = turn().await;
         let dir = TempDir::with_prefix("inforce-test-").unwrap();
         let mut config = Config { timeout: TIMEOUT, ..Config::new(BINARY, dir.path()) };
-        config.server.lease = lease_if_fixed(LEASE);
+        config.server.lease = leases::default_lease();
         let network = Arc::new(Network::default());
         config.router = Some(network.clone());
         shape(&mut config);
@@ -159,6 +159,9 @@ impl Deref for Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
+        if !self.servers().is_empty() || !self.relays().is_empty() {
+            leases::leases_matter();
+        }
         if std::thread::panicking() {
             self.dir.disable_cleanup(true);
             self.nodes().iter().for_each(|it| eprintln!("{}:\n{}", it.name, it.log_tail()));

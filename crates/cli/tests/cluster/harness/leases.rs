@@ -1,9 +1,13 @@
 //! The two kinds of run: with adaptive leases, which users get, or with fixed ones.
 //!
-//! Leases are adaptive unless the environment has `INFORCE_TEST_LEASES=fixed`.
+//! Leases are adaptive unless the environment has `INFORCE_TEST_LEASES=fixed`. `cargo xtask test`
+//! runs a test again with fixed leases only if its first run says that they matter: the test has
+//! asked which kind it has, or its cluster had a server or a relay.
 
 use std::cell::Cell;
 use std::env;
+use std::io::{self, Write};
+use std::sync::Once;
 use std::time::Duration;
 
 use inforce_api::WriteReply;
@@ -14,9 +18,24 @@ use inforce_protocol::{ClockSetting, LeaseLength};
 pub(crate) const LEASE: Duration = Duration::from_secs(1);
 
 pub(crate) fn leases_are_fixed() -> bool {
+    leases_matter();
+    default_lease().is_some()
+}
+
+/// Asks `cargo xtask test` for a second run. `println!` would be captured.
+#[expect(clippy::disallowed_methods, reason = "this is the test speaking, and it prints no name")]
+pub(super) fn leases_matter() {
+    static SAID: Once = Once::new();
+    if env::var("INFORCE_TEST_LEASES").is_ok_and(|it| it == "adaptive") {
+        SAID.call_once(|| _ = writeln!(io::stdout(), "the kind of lease matters"));
+    }
+}
+
+/// The lease of a cluster's servers in this run. Whoever has servers calls [`leases_matter`].
+pub(super) fn default_lease() -> Option<LeaseLength> {
     match env::var("INFORCE_TEST_LEASES").as_deref() {
-        Ok("fixed") => true,
-        Ok("adaptive") | Err(env::VarError::NotPresent) => false,
+        Ok("fixed") => Some(LEASE.try_into().unwrap()),
+        Ok("adaptive") | Err(env::VarError::NotPresent) => None,
         other => panic!("INFORCE_TEST_LEASES must be adaptive or fixed, not {other:?}"),
     }
 }
