@@ -7,7 +7,7 @@ use super::{Scene, same};
 use crate::coverage::Seen;
 use crate::model::Expression;
 use crate::names::{Entity, Tuple, User};
-use crate::world::{Check, Context, Venue};
+use crate::world::{Check, Context, Truth, Venue};
 
 impl Scene<'_> {
     pub(super) fn openfga_lists(&mut self, check: Check) -> Result<()> {
@@ -52,9 +52,17 @@ impl Scene<'_> {
                 && !has(&ids.excluded, entity.id())
                 && !self.after.world.is_locked_out(entity.plain());
             let is_person = self.after.world.people.contains(&entity);
+            // Her other spellings have her blocks, and none of her own ways in.
+            let is_in_alone = || {
+                let in_capitals =
+                    self.after.world.truth_in_capitals(venue, Tuple { user, ..tuple });
+                has(&ids.allowed, "*")
+                    && has(&ids.allowed, entity.id())
+                    && in_capitals != Truth::Yes
+            };
             ensure!(
                 has(&ids.excluded_in_any_case, entity.id())
-                    == (is_person && has(&ids.excluded, entity.id())),
+                    == (is_person && (has(&ids.excluded, entity.id()) || is_in_alone())),
                 "{ids:?} is untrue of the other spellings in {check}"
             );
             let is_listed = by_wildcard || has(&ids.allowed, entity.id());
