@@ -18,6 +18,7 @@ None of the losing options was built, so they have no figures.
 | Who judges the question first? | The local cache, and then the agent. | The agent alone. Its problems are coarser than a check's reasons: `no_store` and `no_model` are both `not_found`. The price is one more check. |
 | How many connections? | One lasting stream, and a new connection for each request. | A pool. It needs rules for idle connections, for forks, and for keeping a confirmation from waiting behind a hold. Python and Java speak HTTP/1.0, which leaves no chunks to parse. |
 | What confirms a signal or a context? | Releasing the hold. | The abort itself. It only asks the session to end, so the receipt would count sessions that are still sending. |
+| What confirms a callback? | Releasing the hold, once the callback has returned. | Its return, as in 0.3. [The session could work on](bugs/session_works_on_after_its_receipt.md). |
 | How does a fake keep holds? | It checks them all again after each change. | The agent's index. A unit test has few holds. |
 
 Node's timers run before its sockets are read. After a blocked event loop, a plain timer of 1 s would end every session although heartbeats were waiting, so the client reads once more before it gives up.

@@ -18,8 +18,9 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
     receipt dry|real|waive BEARER URL ID (OP S A R)...    the receipt, as JSON
     hold NAME MANNER CLOSE_MS S A R [RELATION USER...]    held, or denied. It opens a session NAME,
                                          with links as in `linked`. Once revoked, the session
-                                         `closes` in 50 ms, `sticks` or `fails`, or it `leaves`: it
-                                         has no callback if the SDK allows that, and is released
+                                         `closes` in 50 ms and is released, `sticks` or `fails`, or
+                                         `works_on` after its callback has returned. One that
+                                         `leaves` closes with no callback, if the SDK allows that
     session NAME                         open; or told REASON, and once it has ended, closed REASON
     release NAME                         done
     threads ROUNDS COMMAND...            four threads repeat it: their replies, between tabs

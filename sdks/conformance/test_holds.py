@@ -129,6 +129,16 @@ def test_a_session_that_does_not_close_is_unconfirmed_and_delays_no_other(app):
 
 
 @everywhere
+def test_a_session_that_works_on_after_its_callback_is_unconfirmed(app):
+    @with_a_lease
+    def _(ana):
+        app.write("grant", ana)
+        sessions = [app.hold(ana, manner=it) for it in ("works_on", "closes")]
+        holds, states = {"closed": 1, "unconfirmed": 1}, ["told denied", "closed denied"]
+        assert app.take_away(sessions, "revoke", ana) == ("unverified", holds, states)
+
+
+@everywhere
 def test_a_hold_has_its_handles_store_context_and_tuples(app):
     @with_a_lease
     def _(_):
@@ -323,3 +333,42 @@ def test_in_python_a_hold_that_is_misused_grants_and_confirms_nothing():
     with closing(asyncio.sleep(0)) as never_awaited:
         with fake.cache.hold(*question, on_revoke=lambda: never_awaited):
             assert fake.revoke(*question).holds == inforce.Holds(unconfirmed=1)
+
+
+def revoke_amid_python_block(block, on_revoke):
+    """The receipt's holds, and how the block's task had ended by then."""
+    import inforce
+
+    fake, question = inforce.Fake(), ("ana", "read", "ward/4")
+    fake.grant(*question)
+
+    async def session(entered):
+        try:
+            async with fake.cache.hold(*question, on_revoke=on_revoke, close_within=1):
+                entered.set()
+                await block()
+        except inforce.Denied:
+            return "interrupted"
+        await asyncio.sleep(0)
+        return "left"
+
+    async def main():
+        task = asyncio.create_task(session(entered := asyncio.Event()))
+        await entered.wait()
+        receipt = await fake.admin.write_async([inforce.change.revoke(*question)])
+        return receipt.holds.closed, task.result() if task.done() else "running"
+
+    return asyncio.run(main())
+
+
+def test_in_python_an_async_block_that_outstays_its_callback_is_interrupted():
+    async def deaf():
+        with suppress(asyncio.CancelledError):
+            await asyncio.sleep(60)
+        await asyncio.sleep(60)
+
+    told = asyncio.Event()
+    assert revoke_amid_python_block(told.wait, told.set) == (1, "left")
+    assert revoke_amid_python_block(asyncio.Event().wait, lambda: None) == (1, "interrupted")
+    assert revoke_amid_python_block(deaf, lambda: None) == (0, "running")
+    assert revoke_amid_python_block(asyncio.Event().wait, lambda: 1 / 0) == (0, "running")

@@ -38,7 +38,10 @@ final class Sessions {
       throw new IOException("the session would not close");
     }
     Thread.sleep(manner.equals("sticks") ? 3_600_000 : 50);
-    STATES.put(name, "closed");
+    if (!manner.equals("works_on")) {
+      STATES.put(name, "closed");
+      HOLDS.get(name).close();
+    }
   }
 
   static String state(String name) {

@@ -61,7 +61,9 @@ const commands = {
       sessions[name] = "told";
       if (manner === "fails") throw new Error("the session would not close");
       await (manner === "sticks" ? new Promise(() => {}) : sleep(50));
+      if (manner === "works_on") return;
       sessions[name] = "closed";
+      holds[name].release();
     };
     const row = relation ? { links: { [relation]: users } } : users.length > 0 ? { parents: users } : {};
     try {
@@ -70,7 +72,7 @@ const commands = {
       if (error instanceof Denied) return "denied";
       throw error;
     }
-    if (manner === "leaves") once(holds[name].signal, "abort").then(close).then(holds[name].release);
+    if (manner === "leaves") once(holds[name].signal, "abort").then(close);
     return "held";
   },
 

@@ -114,18 +114,22 @@ def hold(name: str, manner: str, close_ms: str, s: str, a: str, r: str, *row: st
             raise OSError("the session would not close")
         return 3600 if manner == "sticks" else 0.05
 
+    def finish() -> None:
+        if manner != "works_on":
+            sessions[name] = "closed"
+            held.__exit__()
+
     def close() -> None:
         time.sleep(tell())
-        sessions[name] = "closed"
+        finish()
 
     async def close_async() -> None:
         await asyncio.sleep(tell())
-        sessions[name] = "closed"
+        finish()
 
     def leave() -> None:
-        with block:
-            held.wait()
-            close()
+        held.wait()
+        close()
 
     held = cache.hold(
         *(s, a, r),

@@ -1,8 +1,9 @@
 // A permission that is held for as long as a session lasts.
 //
 // A keeper, which is an agent or a fake, watches a claim and revokes it. The keeper counts the session
-// as closed once it is told that the claim has ended. So it is told only when the callback has
-// finished, or when the application has released the hold and no callback is running.
+// as closed once it is told that the claim has ended. So it is told only when the application has
+// released the hold and no callback is running. A callback that finishes proves nothing: the session
+// may still be at work on messages that were queued.
 "use strict";
 
 const { Denied, NotCurrent, Revoked } = require("./errors.js");
@@ -67,18 +68,16 @@ class Claim {
 
   /** @param {() => unknown} close */
   async #close(close) {
-    let isClosed = false;
     try {
       const closing = close();
       // The fake's plain methods cannot wait, so what has finished is counted at once.
       if (typeof Object(closing).then === "function") await closing;
-      isClosed = true;
     } catch (error) {
       const detail = error instanceof Error ? error.stack : undefined;
       process.emitWarning("inforce: onRevoke failed, so its session may still be open", { detail });
     }
     this.#isClosing = false;
-    if (isClosed || this.#isReleased) this.#keeper.end(this);
+    if (this.#isReleased) this.#keeper.end(this);
   }
 }
 

@@ -106,7 +106,7 @@ export interface StoreOptions {
 }
 
 export interface HoldOptions {
-  /** Ends the session. The revoking write counts it as closed once this has returned, or resolved. */
+  /** Makes the session end. It counts as closed once this has finished and the hold is released. */
   onRevoke?: () => unknown;
   /** How long that write waits: by default 250, and at most 1,000. */
   closeWithinMs?: number;
@@ -118,7 +118,7 @@ export interface HoldOptions {
 export interface Hold {
   /** Aborts, with a {@link Revoked}, when the permission is taken away. */
   readonly signal: AbortSignal;
-  /** Says that the session has ended, however that came. Without `onRevoke`, a write waits for this. */
+  /** Says that the session has ended, however that came. A revoking write waits for this. */
   readonly release: () => void;
 }
 

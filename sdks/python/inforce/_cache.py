@@ -182,9 +182,10 @@ class Cache:
         """Holds a permission inside a `with` or `async with` block, which is a session.
 
         Entering raises `Denied`, or what a check would. If the permission is taken away,
-        `on_revoke` must end the session before it returns. It runs in a thread of its own, or
-        under `async with` in a task, where its result is awaited. Without it, the block must
-        watch `Hold.wait` and leave. The revoking write waits up to `close_within` seconds.
+        `on_revoke` must make the block end. It runs in a thread of its own, or under `async with`
+        in a task, where its result is awaited. Without it, the block must watch `Hold.wait`.
+        The revoking write waits up to `close_within` seconds for the block to end. After half of
+        that, an `async with` block is cancelled, and raises `Denied` or `NotCurrent`.
         """
         if self._keeper is None:
             raise BadArgument("a hold needs the path of a local cache", "bad_setting")

@@ -1,14 +1,16 @@
 """A permission that is held for as long as a session lasts.
 
 A keeper, which is an agent or a fake, watches a claim and revokes it. The keeper counts the session
-as closed once it is told that the claim has ended. So it is told only when the callback has
-returned, or when the application has left its block and no callback is running.
+as closed once it is told that the claim has ended. So it is told only when the application has left
+its block and no callback is running. A callback that returns proves nothing: a socket that it has
+closed may still hand the block the messages that were queued.
 """
 
 import asyncio
 import inspect
 import logging
 import os
+import sys
 import threading
 from collections import deque
 from collections.abc import Callable, Coroutine
@@ -16,7 +18,7 @@ from contextlib import suppress
 from typing import Any, NoReturn, Protocol
 from weakref import WeakKeyDictionary
 
-from inforce._errors import BadArgument, Denied, NotCurrent
+from inforce._errors import BadArgument, Denied, InforceError, NotCurrent
 from inforce._native import Decision
 
 Job = Callable[[], Coroutine[None, None, None]]
@@ -66,10 +68,8 @@ class Claim:
     def begin(self, start_closing: Callable[[], None] | None) -> None:
         """Lets the session begin, unless a revocation has overtaken the keeper's reply."""
         with self._lock:
-            if self.reason == "denied":
-                raise Denied()
             if self.reason:
-                raise NotCurrent("the hold was revoked as it was taken", self.reason)
+                raise _revoked(self.reason, "the hold was revoked as it was taken")
             self._start_closing = start_closing
 
     def revoke(self, reason: str) -> None:
@@ -82,10 +82,10 @@ class Claim:
         if self._start_closing:
             self._start_closing()
 
-    def finish_closing(self, is_closed: bool) -> None:
+    def finish_closing(self) -> None:
         with self._lock:
             self._is_closing = False
-            is_over = is_closed or self._is_released
+            is_over = self._is_released
         if is_over:
             self._end()
 
@@ -105,12 +105,19 @@ class Claim:
             self._keeper.end(self)
 
 
+def _revoked(reason: str, message: str) -> InforceError:
+    return Denied(message) if reason == "denied" else NotCurrent(message, reason)
+
+
 class Hold:
     """Holds a permission inside one `with` or `async with` block. See `Cache.hold`."""
 
     def __init__(self, claim: Claim, on_revoke: Callable[[], object] | None) -> None:
         self._claim = claim
         self._on_revoke = on_revoke
+        # The task that is inside the `async with` block, if any.
+        self._task: asyncio.Task[Any] | None = None
+        self._has_interrupted = False
 
     def __bool__(self) -> NoReturn:
         raise TypeError("a hold is neither true nor false: enter it with `with`")
@@ -149,14 +156,24 @@ class Hold:
         except BaseException:
             self._claim.release()
             raise
+        self._task = asyncio.current_task()
         return self
 
     def __exit__(self, *error: object) -> None:
         if self._claim.is_ours():
             self._claim.release()
 
-    async def __aexit__(self, *error: object) -> None:
+    async def __aexit__(self, kind: object = None, *error: object) -> None:
+        task, self._task = self._task, None
         self.__exit__()
+        if task and self._has_interrupted:
+            # A cancellation that somebody else has asked for as well must go on.
+            is_wanted = sys.version_info >= (3, 11) and task.uncancel() > 0
+            if kind is asyncio.CancelledError and not is_wanted:
+                raise _revoked(self.reason or "denied", "the hold was revoked") from None
+
+    def _interrupt(self) -> None:
+        self._has_interrupted = self._task is not None and self._task.cancel()
 
     def _adopt(self) -> None:
         if self._claim.pid is not None:
@@ -165,15 +182,13 @@ class Hold:
 
     def _close_in_thread(self, close: Callable[[], object]) -> None:
         def run() -> None:
-            is_closed = False
             try:
                 if inspect.isawaitable(close()):
                     raise TypeError("an on_revoke that must be awaited needs `async with`")
-                is_closed = True
             except Exception:
                 _log.exception(_FAILED)
             finally:
-                self._claim.finish_closing(is_closed)
+                self._claim.finish_closing()
 
         try:
             threading.Thread(target=run, name="inforce-on-revoke", daemon=True).start()
@@ -183,15 +198,17 @@ class Hold:
 
     def _close_in_task(self, loop: asyncio.AbstractEventLoop, close: Callable[[], object]) -> None:
         async def run() -> None:
-            is_closed = False
+            half_its_time = self._claim.request["close_within_ms"] / 2000
+            interruption = loop.call_later(half_its_time, self._interrupt)
             try:
                 if inspect.isawaitable(closing := close()):
                     await closing
-                is_closed = True
             except Exception:
+                # To end the block now would confirm a session whose socket may be open.
+                interruption.cancel()
                 _log.exception(_FAILED)
             finally:
-                self._claim.finish_closing(is_closed)
+                self._claim.finish_closing()
 
         _start_soon(loop, run)
 

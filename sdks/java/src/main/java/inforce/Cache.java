@@ -196,8 +196,8 @@ public final class Cache {
 
   /**
    * Holds a permission for a session, or throws {@link DeniedException}, or what a check would. If
-   * the permission is taken away, {@code onRevoke} is closed on another thread, and must end the
-   * session before it returns. The revoking write waits up to 250 ms for that.
+   * the permission is taken away, {@code onRevoke} is closed on another thread, and must make the
+   * session end. The revoking write waits up to 250 ms for the hold to be closed.
    */
   public Hold hold(String subject, String action, String resource, AutoCloseable onRevoke) {
     return hold(subject, action, resource, onRevoke, null, Duration.ofMillis(250));

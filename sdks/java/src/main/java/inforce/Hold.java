@@ -10,8 +10,9 @@ import java.util.function.BooleanSupplier;
 /**
  * A permission that is held for as long as a session lasts. See {@link Cache#hold}. Thread-safe.
  *
- * <p>A receipt counts the session as closed once {@code onRevoke} has returned, or once the hold is
- * closed and {@code onRevoke} is not running.
+ * <p>A receipt counts the session as closed once the hold is closed and {@code onRevoke} is not
+ * running. That {@code onRevoke} has returned proves nothing: the session may still be at work on
+ * input that was buffered.
  */
 public final class Hold implements AutoCloseable {
   /** It grows, so that a callback which is stuck delays no other. */
@@ -96,17 +97,16 @@ public final class Hold implements AutoCloseable {
   }
 
   private void closeSession() {
-    boolean isOver = false;
     try {
       onRevoke.close();
-      isOver = true;
     } catch (Exception error) {
       String message = "onRevoke failed, so its session may still be open";
       System.getLogger("inforce").log(Level.ERROR, message, error);
     } finally {
+      boolean isOver;
       synchronized (lock) {
         isClosing = false;
-        isOver |= isReleased;
+        isOver = isReleased;
       }
       if (isOver) {
         keeper.end(this);
