@@ -6,6 +6,6 @@ State: mended. No release had it.
 
 **Cause.** It caught only SIGINT, SIGQUIT, SIGTERM and SIGHUP.
 
-**Fix.** It passes SIGUSR1 and SIGUSR2 on, and ends the session on the other signals that would kill it. SIGKILL and a crash still leave the command running. The kernel's signal at a parent's death would reach only the command itself, and setting it needs `unsafe`.
+**Fix.** It passes SIGUSR1 and SIGUSR2 on, and ends the session on the other signals that would kill it. SIGKILL and a crash have [a page of their own](killed_hold_leaves_command.md).
 
 **Test.** `no_ordinary_signal_parts_a_command_from_its_hold`.

@@ -15,7 +15,7 @@ mod completions;
 mod doctor;
 mod excuse;
 mod export;
-mod hold;
+pub(crate) mod hold;
 mod import;
 mod init;
 mod node;

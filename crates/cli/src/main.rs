@@ -67,6 +67,9 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
+    if let Some(outcome) = commands::hold::play_part() {
+        return outcome.unwrap_or_else(|error| failure::report(&error, Output::Text));
+    }
     let matches = match settings::parse(Cli::command()) {
         Ok(matches) => matches,
         Err(error) => return failure::report(&error.context(failure::BadInput), Output::Text),

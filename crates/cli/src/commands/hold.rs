@@ -1,5 +1,6 @@
 //! `inforce hold`: runs a command for as long as a check stays allowed.
 
+mod keeper;
 mod session;
 mod signals;
 
@@ -8,15 +9,16 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use inforce_api::{MAX_CLOSE_WITHIN_MS, Name, StoreName, Ulid};
 use inforce_worker::{Holds, Question, Revocation, Scope, Terms, Token};
 use tokio::sync::oneshot;
 
+pub(crate) use self::keeper::play_part;
 use self::session::Session;
 use self::signals::Signals;
 use super::check::NO_ANSWER;
-use crate::failure::{BadInput, TRY_AGAIN};
+use crate::failure::TRY_AGAIN;
 use crate::output::warn;
 
 /// `EX_NOPERM`, since most commands have their own use for 1.
@@ -69,7 +71,7 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     let scope = store.as_deref().map(|it| Scope { model: model.as_deref(), ..Scope::new(it) });
     let question = Question { subject, action, resource, scope };
     let terms = Terms { at_least: args.at_least, close_within: Some(args.close_within) };
-    let (revoke, mut revoked) = oneshot::channel();
+    let (revoke, revoked) = oneshot::channel();
     let hold = match Holds::open(&args.cache).hold(question, terms, |it| _ = revoke.send(it)) {
         Ok(Some(hold)) => hold,
         Ok(None) => return Ok(fail("denied", NO_ACCESS)),
@@ -80,18 +82,15 @@ pub(crate) async fn run(args: Args) -> Result<ExitCode> {
     };
 
     let mut signals = Signals::catch()?;
-    let mut session = Session::start(&args.command).context(BadInput)?;
-    let revocation = loop {
-        tokio::select! {
-            revocation = &mut revoked => break revocation.ok(),
-            () = session.command_exits() => break None,
-            for_command = signals.next() => match for_command {
-                Some(signal) => session.pass_on(signal),
-                None => break None,
-            },
-        }
+    let patience = args.close_within / 2;
+    let mut session = Session::start(&mut keeper::of(&args.command, patience))?;
+    let revocation = tokio::select! {
+        revocation = revoked => revocation.ok(),
+        () = session.lasts(&mut signals) => None,
     };
-    let code = session.end(args.close_within / 2).await?;
+    session.dismiss().await;
+    // Nothing is left by now, unless the keeper was killed.
+    let code = session.end(patience).await?;
     // If the agent cannot hear this, the receipt says so.
     _ = hold.close();
     Ok(revocation.as_ref().map_or(code.into(), explain))

@@ -4,7 +4,6 @@
 //! Instead this process adopts the orphans, so the session has ended once it has no child left.
 
 use std::collections::HashSet;
-use std::ffi::OsString;
 use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -16,6 +15,8 @@ use rustix::process::{
 };
 use tokio::signal::unix::{self, SignalKind};
 use tokio::time::timeout;
+
+use super::signals::Signals;
 
 /// No signal tells of an adoption.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -32,27 +33,47 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub(super) fn start(words: &[OsString]) -> Result<Self> {
-        let (program, arguments) = words.split_first().context("give a command")?;
+    pub(super) fn start(command: &mut Command) -> Result<Self> {
         set_child_subreaper(Some(getpid()))?;
         let exits = unix::signal(SignalKind::child())?;
         let children = processes()?.into_iter().filter(|it| it.parent == getpid());
         let inherited = children.map(|it| it.id).collect();
-        let child = Command::new(program).args(arguments).spawn();
-        let child = child.with_context(|| format!("cannot run {}", program.display()))?;
+        let child = command.spawn().context("cannot start a process")?;
         Ok(Self { command: Pid::from_child(&child), code: None, inherited, exits })
     }
 
-    pub(super) async fn command_exits(&mut self) {
+    /// Passes signals on, until the command exits or a signal ends the session.
+    pub(super) async fn lasts(&mut self, signals: &mut Signals) {
+        loop {
+            tokio::select! {
+                () = self.command_exits() => return,
+                for_command = signals.next() => match for_command {
+                    Some(signal) => self.pass_on(signal),
+                    None => return,
+                },
+            }
+        }
+    }
+
+    /// Tells the command alone to end, and waits for that. It must be one that ends all below it.
+    pub(super) async fn dismiss(&mut self) {
+        self.pass_on(Signal::TERM);
+        self.pass_on(Signal::CONT);
+        self.command_exits().await;
+    }
+
+    async fn command_exits(&mut self) {
         while self.code.is_none() {
             self.exits.recv().await;
             self.reap();
         }
     }
 
-    /// The command has not been reaped while the session lasts, so its id is still its own.
-    pub(super) fn pass_on(&self, signal: Signal) {
-        _ = kill_process(self.command, signal);
+    /// Until the command has been reaped, its id is still its own.
+    fn pass_on(&self, signal: Signal) {
+        if self.code.is_none() {
+            _ = kill_process(self.command, signal);
+        }
     }
 
     /// Returns the command's exit code once no process is left. Those that outlast `patience` are killed.

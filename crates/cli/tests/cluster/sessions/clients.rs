@@ -1,10 +1,12 @@
 //! The Rust client of holds, and `inforce hold`.
 
+use std::fs;
 use std::path::Path;
+use std::process::Stdio;
 use std::time::Duration;
 
 use inforce_worker::{Hold, HoldError, Holds, Question, Revocation, Terms};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::oneshot;
 
@@ -108,4 +110,39 @@ async fn a_job_of_a_shell_that_has_a_trap_is_asked_to_end() {
     assert_eq!(lines.next_line().await.unwrap().unwrap(), "begun");
     write(&cluster, 0, "fired", change("revoke", "ana")).await;
     assert_eq!(lines.next_line().await.unwrap().as_deref(), Some("tidied"));
+}
+
+/// The script names the keeper, itself, and a job in another session. It and the job ignore SIGTERM.
+#[tokio::test]
+async fn a_killed_hold_takes_its_command_and_all_that_it_started() {
+    let cluster = server().await;
+    let script = "trap '' TERM; setsid sh -c 'echo $0 $1 $$; exec sleep 300' $PPID $$ & wait";
+    for victims in ["hold", "group", "keeper", "hold keeper"] {
+        let mut wrapper = tokio::process::Command::new(env!("CARGO_BIN_EXE_inforce"));
+        wrapper.args(["hold", "ana", "read", "ward/4", "--cache"]).arg(&cluster.server(0).cache);
+        wrapper.args(["--", "sh", "-c", script]).process_group(0).stdout(Stdio::piped());
+        let mut wrapper = wrapper.kill_on_drop(true).spawn().unwrap();
+        let id = Pid::from_raw(wrapper.id().unwrap().try_into().unwrap()).unwrap();
+        let mut lines = BufReader::new(wrapper.stdout.take().unwrap()).lines();
+        let line = lines.next_line().await.unwrap().unwrap();
+        let ids = line.split(' ').map(|it| Pid::from_raw(it.parse().unwrap()).unwrap());
+        let [keeper, shell, job] = Vec::from_iter(ids)[..] else { panic!("{line}") };
+
+        match victims {
+            "hold" => kill_process(id, Signal::KILL).unwrap(),
+            "group" => kill_process_group(id, Signal::KILL).unwrap(),
+            "keeper" => kill_process(keeper, Signal::KILL).unwrap(),
+            _ => {
+                kill_process(id, Signal::STOP).unwrap();
+                kill_process(keeper, Signal::KILL).unwrap();
+                kill_process(id, Signal::KILL).unwrap();
+                // The kernel ends only the command itself.
+                _ = kill_process(job, Signal::KILL);
+            }
+        }
+        let has_ended = |id: Pid| {
+            fs::read_to_string(format!("/proc/{id}/stat")).map_or(true, |it| it.contains(") Z "))
+        };
+        eventually(victims, async || [keeper, shell, job].into_iter().all(has_ended)).await;
+    }
 }
