@@ -115,7 +115,10 @@ class Pod:
             line += ["--dir", Path(bind[2]).parent, *bind]
         context = self.spec["securityContext"] | container["securityContext"]
         line += ["--remount-ro", "/", "/usr/bin/setpriv", f"--reuid={context['runAsUser']}"]
-        line += [f"--regid={context.get('runAsGroup', 0)}", f"--groups={context['fsGroup']}"]
+        # The runtime takes the group from the image's list of users, which inforce's image lacks.
+        images_group = 0 if container["image"].startswith("inforce:") else context["runAsUser"]
+        line += [f"--regid={context.get('runAsGroup', images_group)}"]
+        line += [f"--groups={context['fsGroup']}"]
         return [*line, "--inh-caps=-all", "/inforce", *map(expand, args)]
 
     def start(self):

@@ -114,6 +114,20 @@ def test_the_pool_enrols_and_a_revocation_is_in_force_there(installed):
         assert json.loads(reply)["decision"] == decision
 
 
+def test_a_pod_behind_a_service_outlasts_its_removal_from_that(installed):
+    for workload in ["deployment/pool", "statefulset/node"]:
+        (container,) = get("inforce", workload)["spec"]["template"]["spec"]["containers"]
+        assert container["lifecycle"]["preStop"]["sleep"]["seconds"] >= 5
+
+
+def test_an_identity_provider_reaches_nodes_that_are_not_ready(installed):
+    assert get("inforce", "service", "scim")["spec"]["publishNotReadyAddresses"]
+    installed.nodes[2].serve("scim")
+    token = (installed.home / "cluster/nodes/root.token").read_text()
+    url = "https://scim.inforce.svc/scim/v2/Users"
+    assert installed.request(url, token, {"userName": "cy"})[0] == 201
+
+
 def test_a_sidecar_enrols_once_its_account_is_listed_and_holds_only_its_scope(installed):
     create_restricted("cafe")
     kubectl("-n", "cafe", "apply", "-f", KUBERNETES / "sidecar.yaml")

@@ -33,3 +33,11 @@ def test_the_example_proxies_outwait_the_grace_period():
         text = (DEPLOY.parent / "examples/proxies" / file).read_text()
         timeouts = re.findall(rf"{setting} ([\d.]+)(m?s)", text)
         assert min(float(number) / (1000 if unit == "ms" else 1) for number, unit in timeouts) > 1
+
+
+def test_the_example_of_envoy_closes_an_idle_connection_before_the_agent_does():
+    limit = (DEPLOY.parent / "crates/http/src/budget.rs").read_text()
+    agents = re.search(r"IDLE_TIMEOUT: Duration = Duration::from_secs\((\d+)\)", limit)
+    example = (DEPLOY.parent / "examples/proxies/envoy.yaml").read_text()
+    envoys = re.search(r"idle_timeout: (\d+)s", example)
+    assert envoys and int(envoys[1]) < int(agents[1])

@@ -75,7 +75,7 @@ static_resources:
               http_service:
                 # Longer than the 1 s for which the agent may wait for a lease.
                 server_uri: {uri: "http://agent", cluster: agent, timeout: 2s}
-                path_override: /v1/forward-auth
+                path_prefix: /v1/forward-auth
           - name: ehr
             typed_config:
               "@type": type.googleapis.com/envoy.extensions.filters.http.ext_authz.v3.ExtAuthz
@@ -86,7 +86,7 @@ static_resources:
                 - prefix: inforce-
               http_service:
                 server_uri: {uri: "http://agent", cluster: agent, timeout: 2s}
-                path_override: /stores/ehr/v1/forward-auth
+                path_prefix: /stores/ehr/v1/forward-auth
           - name: envoy.filters.http.router
             typed_config:
               "@type": type.googleapis.com/envoy.extensions.filters.http.router.v3.Router
@@ -98,6 +98,12 @@ static_resources:
       - lb_endpoints:
         - endpoint: {address: {socket_address: {address: 127.0.0.1, port_value: 8000}}}
   - name: agent
+    typed_extension_protocol_options:
+      envoy.extensions.upstreams.http.v3.HttpProtocolOptions:
+        "@type": type.googleapis.com/envoy.extensions.upstreams.http.v3.HttpProtocolOptions
+        explicit_http_config: {http_protocol_options: {}}
+        # The agent closes a connection that is idle for 120 s, and a request could cross that.
+        common_http_protocol_options: {idle_timeout: 60s}
     load_assignment:
       cluster_name: agent
       endpoints:

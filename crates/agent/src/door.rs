@@ -157,7 +157,7 @@ fn is_loopback(host: &str) -> bool {
 /// nginx names its upstream as the host, and Envoy repeats its client's. Neither passes on the two
 /// headers that a browser adds to every request, and that no page can take out.
 fn is_proxys(Parts { uri, headers, .. }: &Parts, host: &str) -> bool {
-    uri.path().ends_with(forward_auth::PATH)
+    forward_auth::serves(uri.path())
         && (!host.contains('.') || headers.contains_key("x-envoy-internal"))
         && !headers.contains_key(ACCEPT_ENCODING)
         && !headers.contains_key(USER_AGENT)

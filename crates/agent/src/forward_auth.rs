@@ -1,12 +1,17 @@
 //! Forward authentication: a proxy sends a check in headers, and reads the answer from the status.
 
+use std::sync::Arc;
+
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use axum::http::header::CACHE_CONTROL;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
+use axum::routing::any;
 use inforce_api::{Check, Grant, Name, POSITION_HEADER, Problem, Verdict};
 use inforce_http::Failures;
+use serde::Deserialize;
+use utoipa_axum::router::OpenApiRouter;
 
 use crate::api::{Api, Caller, Shared};
 
@@ -15,6 +20,27 @@ pub(crate) const PATH: &str = "/v1/forward-auth";
 /// The store is in the path, which only the proxy chooses. A header would let a client choose it,
 /// through any proxy that does not know to overwrite that header.
 pub(crate) const STORE_PATH: &str = "/stores/{store}/v1/forward-auth";
+
+/// Envoy's `path_prefix` appends the client's path, which decides nothing.
+pub(crate) fn below_its_paths() -> OpenApiRouter<Arc<Api>> {
+    ["/", "/{*rest}"].into_iter().fold(OpenApiRouter::new(), |routes, rest| {
+        routes
+            .route(&format!("{PATH}{rest}"), any(forward_auth))
+            .route(&format!("{STORE_PATH}{rest}"), any(forward_auth_in_store))
+    })
+}
+
+/// Whether `path` is one of the two, or below one.
+pub(crate) fn serves(path: &str) -> bool {
+    let in_store = path.strip_prefix("/stores/").and_then(|it| it.get(it.find('/')?..));
+    let rest = in_store.unwrap_or(path).strip_prefix(PATH);
+    rest.is_some_and(|it| it.is_empty() || it.starts_with('/'))
+}
+
+#[derive(Deserialize)]
+pub(crate) struct InStore {
+    store: Name,
+}
 
 /// Check a request that a proxy is about to pass on
 ///
@@ -62,10 +88,10 @@ pub(crate) async fn forward_auth(
 pub(crate) async fn forward_auth_in_store(
     State(api): Shared,
     _: Caller,
-    store: Result<Path<Name>, PathRejection>,
+    path: Result<Path<InStore>, PathRejection>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
-    let Path(store) = store.map_err(Problem::bad_request)?;
+    let Path(InStore { store }) = path.map_err(Problem::bad_request)?;
     decide(&api, Some(store), &headers).await
 }
 

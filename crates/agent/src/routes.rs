@@ -77,6 +77,7 @@ fn router() -> Router<Arc<Api>> {
         .route(forward_auth::PATH, any(forward_auth::forward_auth))
         .routes(routes!(forward_auth::forward_auth_in_store))
         .route(forward_auth::STORE_PATH, any(forward_auth::forward_auth_in_store))
+        .merge(forward_auth::below_its_paths())
         .merge(hold_routes())
         .merge(authzen::routes())
         .merge(openfga::routes())

@@ -15,6 +15,9 @@ const DEFAULT_MODE: u32 = 0o750;
 /// For the directories above it, which the workers only pass through.
 const PARENT_MODE: u32 = 0o755;
 
+/// A directory with this bit gives its group to all that is made in it, and the bit to directories.
+const SET_GROUP_ID: u32 = 0o2000;
+
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Remembers how the directory was set up, in case a cleaner deletes it.
@@ -63,13 +66,15 @@ impl RegionDir {
 }
 
 /// Makes a directory and its missing parents. Each is private until it has its mode, whatever the
-/// umask, and one that somebody else makes meanwhile is an error.
+/// umask, and one that somebody else makes meanwhile is an error. With no `group`, it keeps the one
+/// that it inherits and passes that on, since a volume's group may be all that the workers are in.
 fn create(path: &Path, mode: u32, group: Option<u32>) -> io::Result<()> {
     if let Some(parent) = path.parent().filter(|parent| !parent.exists()) {
         create(parent, PARENT_MODE, None)?;
     }
     DirBuilder::new().mode(0o700).create(path)?;
+    let inherited = if group.is_none() { fs::metadata(path)?.mode() & SET_GROUP_ID } else { 0 };
     chown(path, None, group)
-        .and_then(|()| fs::set_permissions(path, Permissions::from_mode(mode)))
+        .and_then(|()| fs::set_permissions(path, Permissions::from_mode(mode | inherited)))
         .inspect_err(|_| _ = fs::remove_dir(path))
 }

@@ -227,6 +227,11 @@ async fn forward_auth_never_answers_from_the_grants_when_a_store_was_meant() {
         ("/v1/forward-auth", Some("ehr"), 400),
         ("/stores/ehr/v1/forward-auth", None, 404),
         ("/stores/%FF/v1/forward-auth", None, 400),
+        // Envoy appends its client's path.
+        ("/v1/forward-auth/", None, 200),
+        ("/v1/forward-auth/stores/ehr/caf%E9?page=2", None, 200),
+        ("/v1/forward-auth/chart/1", Some("ehr"), 400),
+        ("/stores/ehr/v1/forward-auth/v1/forward-auth", None, 404),
     ] {
         let request = agent(&cluster, Method::PUT, path)
             .header("Inforce-Subject", "user:ana")

@@ -151,3 +151,20 @@ async fn a_node_whose_data_directory_is_read_only_says_so_and_stops_and_the_othe
     node.start().unwrap();
     cluster.wait_for_node(0).await.unwrap();
 }
+
+/// A kubelet makes such a volume, whose group is the only one that an application is sure to be in.
+#[tokio::test]
+async fn new_directories_pass_on_the_group_of_a_volume_that_has_the_set_group_id_bit() {
+    let cluster = Cluster::start(1).await;
+    let volume = move_the_region(&cluster).await.with_file_name("");
+    fs::set_permissions(&volume, fs::Permissions::from_mode(0o2755)).unwrap();
+    let region = volume.join("run/region/cache");
+    cluster.server(0).edit_argv(|argv| {
+        let old = argv.iter_mut().find(|word| Path::new(word) == volume.join("cache")).unwrap();
+        *old = region.display().to_string();
+    });
+    cluster.server(0).start().unwrap();
+    eventually("there is a region", async || region.exists()).await;
+    let mode = |dir| fs::metadata(volume.join(dir)).unwrap().permissions().mode() & 0o7777;
+    assert_eq!(["run", "run/region"].map(mode), [0o2755, 0o2750]);
+}

@@ -41,6 +41,9 @@ livenessProbe:
   httpGet: {path: /healthz, port: https, scheme: HTTPS}
   timeoutSeconds: 5
   failureThreshold: 6
+# A service goes on sending requests to a pod for a moment after that has been told to end.
+lifecycle:
+  preStop: {sleep: {seconds: 5}}
 securityContext:
   readOnlyRootFilesystem: true
   {{- if .root.Values.hostClock }}

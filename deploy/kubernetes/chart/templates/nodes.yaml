@@ -32,6 +32,17 @@ spec:
   ports:
     - {name: https, port: 443, targetPort: https}
 ---
+# With no leader no node is ready, but an identity provider sends a request again only after a 429.
+apiVersion: v1
+kind: Service
+metadata:
+  name: scim
+spec:
+  publishNotReadyAddresses: true
+  selector: {app: inforce-node}
+  ports:
+    - {name: https, port: 443, targetPort: https}
+---
 {{ include "budget" "inforce-node" }}
 ---
 # It has no role. Any service account may read the keys that sign the others' tokens.
