@@ -68,9 +68,9 @@ const AREAS: &[Area] = &[
     Area {
         name: "models",
         about: "stores, conditions, filters, OpenFGA and AuthZEN",
-        stages: "openfga",
+        stages: "openfga sync",
         packages: "condition ledger openfga oracle",
-        topics: "authzen conditions filters migration openfga relations stores",
+        topics: "authzen conditions filters migration openfga relations stores sync",
     },
     Area {
         name: "security",

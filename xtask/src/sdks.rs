@@ -27,7 +27,7 @@ const NAMESPACES: Need = Need::Machine {
 };
 const FLASK: Need =
     Need::PyPi { venv: VENV, packages: "-r examples/ward-records/requirements.txt" };
-const POSTGRES: Need = Need::Debian {
+pub(crate) const POSTGRES: Need = Need::Debian {
     package: "postgresql-15",
     programs: &["usr/lib/postgresql/15/bin/initdb", "usr/lib/postgresql/15/bin/postgres"],
 };

@@ -51,6 +51,7 @@ pub(crate) const STAGES: &[Stage] = &[
     standards::OPENAPI,
     standards::OPENFGA,
     standards::SCIM,
+    standards::SYNC,
     standards::NGINX,
     standards::ENVOY,
     tests("guests", GUESTS).needs(GUESTS_NEED),

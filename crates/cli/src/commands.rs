@@ -31,6 +31,7 @@ mod setup;
 mod skip;
 mod status;
 mod store;
+mod sync;
 mod up;
 mod watch;
 
@@ -50,6 +51,7 @@ pub(crate) enum Command {
     Apply(apply::Args),
     Import(import::Args),
     Export(export::Args),
+    Sync(sync::Args),
     Check(check::Args),
     Plan(plan::Args),
     Hold(hold::Args),
@@ -98,6 +100,7 @@ impl Command {
             Self::Apply(args) => return block_on(apply::run(args, output)),
             Self::Import(args) => return block_on(import::run(args, output)),
             Self::Export(args) => block_on(export::run(args, output))?,
+            Self::Sync(args) => return block_on(sync::run(args, output)),
             Self::Ask(command) => block_on(query::run(command, output))?,
             Self::Store(command) => return block_on(store::store(command, output)),
             Self::Model(command) => return block_on(store::model(command, output)),

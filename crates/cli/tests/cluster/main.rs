@@ -67,6 +67,7 @@ mod stages;
 mod stores;
 mod strangers;
 mod successors;
+mod sync;
 mod tokens;
 mod undoing;
 mod unheard_revocations;

@@ -1,0 +1,150 @@
+//! The file that describes a source: its database, its store, and which rows give which tuples.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use inforce_api::{StoreName, Timestamp};
+use inforce_model::Tuple;
+use serde::Deserialize;
+use toml::Spanned;
+
+use crate::database::Address;
+use crate::difference::{End, Fact};
+use crate::pattern::Pattern;
+
+/// PostgreSQL cuts a name to 63 bytes, and the connection's is `inforce_` and the source's.
+const MAX_NAME_BYTES: usize = 55;
+
+/// A database whose tables decide some relations of a store.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Source {
+    pub(crate) name: Spanned<String>,
+    pub(crate) store: StoreName,
+    pub(crate) postgres: Spanned<String>,
+    /// The authorities that may sign the database's certificate, in place of the system's.
+    pub(crate) postgres_ca: Option<PathBuf>,
+    #[serde(rename = "table")]
+    pub(crate) tables: Vec<Spanned<Table>>,
+}
+
+/// How each row of a table gives a tuple. A table may be mapped several times.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Table {
+    /// As SQL spells it, such as `rota.shifts`.
+    pub(crate) name: String,
+    user: Pattern,
+    relation: String,
+    object: Pattern,
+    /// A column of the type `timestamptz`.
+    pub(crate) expires_at: Option<String>,
+}
+
+/// An error names its line, and never quotes the file, which may hold a password.
+impl FromStr for Source {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let line = |offset: usize| format!("line {}", text[..offset].matches('\n').count() + 1);
+        let source: Self = toml::from_str(text).map_err(|error| {
+            anyhow::anyhow!("{}: {}", line(error.span().map_or(0, |it| it.start)), error.message())
+        })?;
+        check_name(source.name.get_ref()).with_context(|| line(source.name.span().start))?;
+        Address::parse(source.postgres.get_ref())
+            .with_context(|| line(source.postgres.span().start))?;
+        ensure!(!source.tables.is_empty(), "it has no [[table]]");
+        for table in &source.tables {
+            table.get_ref().check().with_context(|| line(table.span().start))?;
+        }
+        Ok(source)
+    }
+}
+
+fn check_name(name: &str) -> Result<()> {
+    let is_plain = name.bytes().all(|it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'_'));
+    ensure!(
+        is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()),
+        "a name has 1 to {MAX_NAME_BYTES} small letters, digits and underscores"
+    );
+    Ok(())
+}
+
+impl Source {
+    /// Whether some table gives tuples of this relation on this type of object.
+    pub(crate) fn maps(&self, relation: &str, object: &str) -> bool {
+        let kind = object.split(':').next();
+        let mut tables = self.tables.iter().map(Spanned::get_ref);
+        tables.any(|it| it.relation == relation && Some(it.object.kind()) == kind)
+    }
+}
+
+impl Table {
+    fn check(&self) -> Result<()> {
+        Tuple::parse(&self.user.example(), &self.relation, &self.object.example())?;
+        Ok(())
+    }
+
+    /// Those that [`tuple_of`](Self::tuple_of) needs, in its order.
+    pub(crate) fn columns(&self) -> impl Iterator<Item = &str> {
+        self.user.columns().chain(self.object.columns()).chain(self.expires_at.as_deref())
+    }
+
+    /// The tuple that a row gives, from its values as PostgreSQL prints them. A row with a NULL in
+    /// its user or object gives none, and a NULL expiry means never.
+    pub(crate) fn tuple_of(&self, values: &[Option<&str>]) -> Result<Option<(Fact, End)>> {
+        let (ids, expiry) = values.split_at(values.len() - usize::from(self.expires_at.is_some()));
+        let Some(ids) = ids.iter().copied().collect::<Option<Vec<_>>>() else { return Ok(None) };
+        let (user, object) = ids.split_at(self.user.columns().count());
+        let user = self.user.fill(user)?;
+        let object = self.object.fill(object)?;
+        Tuple::parse(&user, &self.relation, &object)?;
+        let end = match expiry.first().copied().flatten() {
+            None | Some("infinity") => End::Never,
+            Some("-infinity") => End::at(Timestamp::MIN),
+            // A time can go no further than a day before the end of 9999, which often means never.
+            Some(time) if time.starts_with("9999-12-3") => End::Never,
+            Some(time) => End::at(time.parse().with_context(|| format!("{time} is no expiry"))?),
+        };
+        Ok(Some((Fact { user, relation: self.relation.clone(), object }, end)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROTA: &str = r#"name = "rota"
+store = "ehr"
+postgres = "host=127.0.0.1 user=sync password=hunter2"
+
+[[table]]
+name = "shifts"
+user = "user:{nurse}"
+relation = "nurse"
+object = "ward:{ward}"
+"#;
+
+    #[test]
+    fn a_mistake_is_named_by_its_line_and_shows_no_password() {
+        assert!(ROTA.parse::<Source>().is_ok());
+        for (right, wrong, words) in [
+            ("\"rota\"", "\"Rota 1\"", "line 1: a name has"),
+            ("hunter2\"", "hunter2", "line 3: "),
+            ("user=sync", "usr=sync", "line 3: "),
+            (
+                "host=127.0.0.1",
+                "host=db.example sslmode=disable",
+                "line 3: only a database on this machine",
+            ),
+            ("{nurse}", "{nurse", "line 7: a `{` is not closed"),
+            ("relation =", "relations =", "line 8: unknown field `relations`"),
+            ("{ward}", "{ward}#member", "line 5: the object must be"),
+        ] {
+            let error =
+                format!("{:#}", ROTA.replace(right, wrong).parse::<Source>().err().unwrap());
+            assert!(error.contains(words) && !error.contains("hunter2"), "{error}");
+        }
+    }
+}
