@@ -11,6 +11,7 @@ use openraft::{EntryPayload, StorageError};
 use tempfile::TempDir;
 
 use super::Applier;
+use super::applier::RaftSnapshot;
 use crate::disk::{DataDir, Disk, Header};
 use crate::error::Halt;
 use crate::history::HistoryId;
@@ -77,5 +78,39 @@ async fn entries_that_would_leave_a_gap_are_refused_and_never_read_back() {
         disk.blocking_append([blank(0)]).await.unwrap();
         disk.append(indices.map(blank), IOFlushed::noop()).await.unwrap_err();
         assert_eq!(disk.contents().entries(0..9).count(), 1, "{indices:?}");
+    }
+}
+
+/// Reads only a state of no bytes.
+struct Choosy;
+
+impl Machine for Choosy {
+    fn apply(&mut self, entries: &[Committed], used: &dyn Fn()) -> io::Result<Vec<Bytes>> {
+        Stateless.apply(entries, used)
+    }
+
+    fn snapshot(&mut self) -> WriteSnapshot {
+        Stateless.snapshot()
+    }
+
+    fn restore(&mut self, from: &mut dyn Read, _: Extras) -> io::Result<()> {
+        (from.read(&mut [0])? == 0).then_some(()).ok_or(io::ErrorKind::InvalidData.into())
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_that_cannot_be_decoded_does_not_replace_a_good_one() {
+    let dir = TempDir::new().unwrap();
+    let (_lock, disk) = DataDir::open(dir.path().into(), Halt::default()).unwrap();
+    let marker = Marker::open(dir.path(), Default::default()).unwrap();
+    let mut applier =
+        Applier::start(Box::new(Choosy), disk.clone(), marker.into(), <_>::default()).unwrap();
+    for (index, state) in [(4, ""), (9, "junk")] {
+        let header = Header { last: Some(log_id(1, index)), ..Header::default() };
+        let write = Box::new(move |out: &mut dyn io::Write| out.write_all(state.as_bytes()));
+        let sent = RaftSnapshot::from(disk.draft().unwrap().fill(header, write).unwrap());
+        let installed = applier.install_snapshot(&sent.meta, sent.snapshot).await;
+        assert_eq!(installed.is_ok(), state.is_empty());
+        assert_eq!(disk.verified_snapshot().unwrap().unwrap().header.last, Some(log_id(1, 4)));
     }
 }
