@@ -3,6 +3,9 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use axum::http::header::USER_AGENT;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::Redirect;
 use axum::routing::get;
 use axum::{Json, Router};
 use inforce_api::{AuditQuery, Change, ProblemKind, Timestamp, WriteRequest};
@@ -47,14 +50,25 @@ impl Provider {
     }
 
     async fn start_with(claim: &str, proxied: bool) -> (Self, Cluster) {
+        Self::with_keys_at("keys", claim, proxied).await
+    }
+
+    async fn with_keys_at(path: &str, claim: &str, proxied: bool) -> (Self, Cluster) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let issuer = format!("http://{}", listener.local_addr().unwrap());
         let published = Arc::new(Mutex::new(Value::Null));
-        let discovery = json!({"jwks_uri": format!("{issuer}/keys")});
+        let discovery = json!({"jwks_uri": format!("{issuer}/{path}")});
         let keys = published.clone();
+        let firewalled = keys.clone();
+        let behind_firewall = async move |headers: HeaderMap| {
+            let keys = headers.get(USER_AGENT).map(|_| Json(firewalled.lock().unwrap().clone()));
+            keys.ok_or(StatusCode::FORBIDDEN)
+        };
         let router = Router::new()
             .route("/.well-known/openid-configuration", get(Json(discovery)))
-            .route("/keys", get(async move || Json(keys.lock().unwrap().clone())));
+            .route("/keys", get(async move || Json(keys.lock().unwrap().clone())))
+            .route("/moved", get(async || Redirect::permanent("/keys")))
+            .route("/firewalled", get(behind_firewall));
         tokio::spawn(axum::serve(listener, router).into_future());
 
         let flags =
@@ -198,6 +212,114 @@ async fn a_sound_token_in_a_rare_form_gets_in_or_is_told_why_not() {
     // The header is {"alg":"ES512"}.
     let (status, problem) = whoami("eyJhbGciOiJFUzUxMiJ9.e30.AAAA").await;
     assert!(status == 401 && problem.to_string().contains("ES384"), "{problem}");
+}
+
+async fn whoami(cluster: &Cluster, token: &str) -> (u16, Value) {
+    reply(http(Method::GET, format!("{}/v1/whoami", cluster.nodes()[0].url)).bearer_auth(token))
+        .await
+}
+
+#[tokio::test]
+async fn a_token_that_is_bound_to_a_key_is_no_bearer_token() {
+    let (provider, cluster) = Provider::start().await;
+    let key = Key::new("one");
+    provider.publish(&key);
+    for cnf in [json!({"jkt": "0ZcO"}), json!({"x5t#S256": "bwcK"}), json!({"kid": "hers"})] {
+        let token = key.sign(Algorithm::ES256, &provider.claims(json!({"cnf": cnf})));
+        assert_eq!(refusal(&cluster, &token).await, Some(ProblemKind::Unauthenticated), "{cnf}");
+    }
+}
+
+/// Publishes a key for each of `members`, with those besides its own, and signs in with each.
+async fn keys_that_sign_in<const N: usize>(members: [fn(&Value) -> Value; N]) -> [bool; N] {
+    let (provider, cluster) = Provider::start().await;
+    let mut published = Vec::new();
+    let tokens = members.map(|more| {
+        let key = Key::new(published.len().to_string().leak());
+        provider.publish(&key);
+        let mut public = provider.published.lock().unwrap()["keys"][1].take();
+        let more = more(&public).as_object().unwrap().clone();
+        public.as_object_mut().unwrap().extend(more);
+        published.push(public);
+        key.sign(Algorithm::ES256, &provider.claims(json!({})))
+    });
+    *provider.published.lock().unwrap() = json!({"keys": published});
+    let mut gets_in = [false; N];
+    for (token, gets_in) in tokens.iter().zip(&mut gets_in) {
+        // A key that is left out gets a 401 or a 503, by when the keys were fetched.
+        *gets_in = refusal(&cluster, token).await.is_none();
+    }
+    gets_in
+}
+
+#[tokio::test]
+async fn a_key_that_is_for_something_else_verifies_no_token() {
+    let gets_in = keys_that_sign_in([
+        |_| json!({"use": "sig", "key_ops": ["verify"]}),
+        |_| json!({"use": "enc"}),
+        |_| json!({"use": "tls"}),
+        |_| json!({"key_ops": ["encrypt"]}),
+        |_| json!({"use": "sig", "key_ops": ["wrapKey", "deriveKey"]}),
+        |_| json!({"alg": "ECDH-ES+A128KW"}),
+    ]);
+    assert_eq!(gets_in.await, [true, false, false, false, false, false]);
+}
+
+#[tokio::test]
+async fn a_key_whose_base64_is_padded_verifies_tokens() {
+    let padded = |key: &Value| {
+        let [x, y] = ["x", "y"].map(|it| format!("{}=", key[it].as_str().unwrap()));
+        json!({"x": x, "y": y})
+    };
+    assert_eq!(keys_that_sign_in([padded]).await, [true]);
+}
+
+async fn signs_in_with_keys_at(path: &str) {
+    let (provider, cluster) = Provider::with_keys_at(path, "sub", false).await;
+    let key = Key::new("one");
+    provider.publish(&key);
+    let token = key.sign(Algorithm::ES256, &provider.claims(json!({})));
+    assert_eq!(refusal(&cluster, &token).await, None);
+}
+
+#[tokio::test]
+async fn keys_are_fetched_through_a_redirect() {
+    signs_in_with_keys_at("moved").await;
+}
+
+#[tokio::test]
+async fn keys_are_fetched_through_a_firewall_that_demands_a_user_agent() {
+    signs_in_with_keys_at("firewalled").await;
+}
+
+#[tokio::test]
+async fn a_signed_token_is_told_which_claim_is_wrong_and_a_forged_one_is_not() {
+    let (provider, cluster) = Provider::naming_by("email").await;
+    let key = Key::new("one");
+    provider.publish(&key);
+    let now = Timestamp::now().as_second();
+    let forger = Key::new("one");
+    let forged =
+        whoami(&cluster, &forger.sign(Algorithm::ES256, &provider.claims(json!({})))).await;
+    for (claim, value, cause) in [
+        ("email_verified", Value::Null, "`email_verified"),
+        ("email", Value::Null, "`email`"),
+        ("iss", json!("https://old.example"), "`iss`"),
+        ("aud", json!("mail"), "`aud`"),
+        ("aud", Value::Null, "`aud`"),
+        ("exp", json!(now - 300), "`exp`"),
+        ("nbf", json!(now + 300), "`nbf`"),
+        ("cnf", json!({"jkt": "0ZcO"}), "`cnf`"),
+        ("at_hash", json!("77Qm"), "ID token"),
+        ("token_use", json!("refresh"), "another purpose"),
+    ] {
+        let mut changed = json!({"email": "maria", "email_verified": true});
+        changed[claim] = value;
+        let claims = provider.claims(changed);
+        let (status, problem) = whoami(&cluster, &key.sign(Algorithm::ES256, &claims)).await;
+        assert!(status == 401 && problem.to_string().contains(cause), "{claim}: {problem}");
+        assert_eq!(whoami(&cluster, &forger.sign(Algorithm::ES256, &claims)).await, forged);
+    }
 }
 
 #[tokio::test]

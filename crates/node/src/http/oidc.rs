@@ -1,5 +1,8 @@
 //! The OpenID Connect client: verifies bearer tokens (JWTs) against the provider's published keys.
 
+mod claims;
+mod keys;
+
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -7,27 +10,26 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use inforce_api::client::{BadConfig, secure_url, trusting};
-use inforce_api::{Name, Problem, ProblemKind};
-use inforce_rights::{Actor, Credential, Refusal};
-use jsonwebtoken::jwk::Jwk;
-use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Header, TokenData, Validation};
+use inforce_api::{Problem, ProblemKind};
+use inforce_rights::{Actor, Refusal};
+use jsonwebtoken::{Algorithm, DecodingKey};
 use parking_lot::Mutex;
+use reqwest::header::LOCATION;
+use reqwest::redirect::{Action, Attempt, Policy};
 use reqwest::{RequestBuilder, Url};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::time::Instant;
 
-const ED25519_KEY_BYTES: usize = 32;
+use self::claims::verify;
+use self::keys::usable_key;
 
 /// Only signatures that a published key can verify but not make.
 const ALGORITHMS: [Algorithm; 9] = {
     use Algorithm::{ES256, ES384, EdDSA, PS256, PS384, PS512, RS256, RS384, RS512};
     [RS256, RS384, RS512, PS256, PS384, PS512, ES256, ES384, EdDSA]
 };
-
-/// The claims in which providers say what a token is for, [`folded`]. No standard names one.
-const KIND_CLAIMS: [&str; 5] = ["typ", "type", "tokenname", "tokentype", "tokenuse"];
 
 /// A key that the provider has withdrawn is believed for this long.
 const KEYS_FRESH: Duration = Duration::from_secs(300);
@@ -39,6 +41,10 @@ const KEYS_KEPT: Duration = Duration::from_secs(3_600);
 const BETWEEN_FETCHES: Duration = Duration::from_secs(5);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_DOCUMENT_BYTES: usize = 1 << 20;
+const MAX_REDIRECTS: usize = 5;
+
+/// Web firewalls turn away a request that has none.
+const USER_AGENT: &str = concat!("inforce/", env!("CARGO_PKG_VERSION"));
 
 /// A burst of writes under one token pays for one signature.
 const TOKENS_REMEMBERED: usize = 1_024;
@@ -133,6 +139,7 @@ impl Provider {
     ) -> Result<Arc<Self>, BadConfig> {
         let (Source::Discovery(url) | Source::Keys(url, _)) = &source;
         let http = trusting(std::slice::from_ref(url), authority.map(str::as_bytes))?;
+        let http = http.user_agent(USER_AGENT).redirect(Policy::custom(follow_if_as_safe));
         Ok(Arc::new(Self {
             config,
             source,
@@ -158,8 +165,12 @@ impl Provider {
         if let Some(actor) = keys.verified.lock().get(&hash) {
             return Ok(actor.clone());
         }
-        let actor = keys.named(&header.kid).find_map(|key| self.verify(token, key, header.alg));
-        let actor = actor.ok_or(Refusal::BadToken)?;
+        let verdict =
+            keys.named(&header.kid).find_map(|key| verify(&self.config, token, key, header.alg));
+        // Only whoever has the provider's signature learns what else is wrong.
+        let actor = verdict.ok_or(Refusal::BadToken)?.map_err(|flaw| {
+            Problem::new(ProblemKind::Unauthenticated, format!("the token is signed, but {flaw}"))
+        })?;
         let mut verified = keys.verified.lock();
         if verified.len() == TOKENS_REMEMBERED {
             verified.clear();
@@ -179,27 +190,6 @@ impl Provider {
     fn is_named_by(&self, token: &str) -> bool {
         let unverified = jsonwebtoken::dangerous::insecure_decode::<Value>(token);
         unverified.is_ok_and(|it| it.claims["iss"] == self.config.issuer)
-    }
-
-    /// The expiry goes into the credential, to be judged again at each use.
-    fn verify(&self, token: &str, key: &DecodingKey, algorithm: Algorithm) -> Option<Actor> {
-        let mut rules = Validation::new(algorithm);
-        rules.set_issuer(&[&self.config.issuer]);
-        rules.set_audience(&[&self.config.audience]);
-        rules.set_required_spec_claims(&["iss", "aud", "exp"]);
-        rules.validate_nbf = true;
-        let TokenData { header, claims } =
-            jsonwebtoken::decode::<Value>(token, key, &rules).ok()?;
-        // Some providers spell it as a string.
-        let verified = claims["email_verified"] == true || claims["email_verified"] == "true";
-        let unverified = self.config.name_claim == "email" && !verified;
-        let is_id = is_id_token(&header, &claims, &self.config.audience);
-        if unverified || is_id || names_another_kind(&header, &claims) {
-            return None;
-        }
-        let name = Name::new(claims[&self.config.name_claim].as_str()?).ok()?;
-        let expires_unix_ms = (claims["exp"].as_f64()? * 1_000.0) as u64;
-        Some(Actor { name, credential: Credential::Provider { expires_unix_ms } })
     }
 
     /// The provider's keys, fetched again first if they are old or lack `id`.
@@ -263,6 +253,9 @@ impl Provider {
         let set: KeySet = Self::fetch(request).await?;
         // A key of a kind that is unknown here must not take the others with it.
         let published: Vec<_> = set.keys.into_iter().filter_map(usable_key).collect();
+        if published.is_empty() {
+            tracing::warn!("the identity provider publishes no key that can verify a token");
+        }
         let earlier = self.keys.lock().clone();
         let is_gone = |id: &&String| published.iter().all(|it| it.0.as_ref() != Some(id));
         let withdrawn = earlier.iter().flat_map(|it| it.ids()).filter(is_gone);
@@ -272,6 +265,13 @@ impl Provider {
 
     async fn fetch<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, FetchError> {
         let mut reply = request.send().await?.error_for_status()?;
+        if !reply.status().is_success() {
+            let next = reply.headers().get(LOCATION).and_then(|it| it.to_str().ok());
+            let next = next.map(|it| format!(", and a redirect to {it:?} is not followed"));
+            let status = reply.status();
+            let url = reply.url();
+            return Err(format!("{url} answers {status}{}", next.unwrap_or_default()).into());
+        }
         let mut document = Vec::new();
         while let Some(chunk) = reply.chunk().await? {
             document.extend_from_slice(&chunk);
@@ -281,6 +281,15 @@ impl Provider {
         }
         Ok(serde_json::from_slice(&document)?)
     }
+}
+
+/// Keys that came unencrypted could be anybody's. A bearer token is not sent on to another host.
+fn follow_if_as_safe(attempt: Attempt<'_>) -> Action {
+    let earlier = attempt.previous();
+    let next = attempt.url();
+    let is_as_safe = secure_url(next.as_str()).is_ok()
+        && earlier.iter().all(|it| it.scheme() == "http" || next.scheme() == "https");
+    if is_as_safe && earlier.len() <= MAX_REDIRECTS { attempt.follow() } else { attempt.stop() }
 }
 
 /// The problem with a token whose header names none of the [`ALGORITHMS`].
@@ -293,49 +302,9 @@ fn unreadable(token: &str) -> Problem {
     Problem::new(ProblemKind::Unauthenticated, detail)
 }
 
-/// A published key with its id, if tokens can be verified with it.
-fn usable_key(published: Value) -> Option<(Option<String>, DecodingKey)> {
-    let is_for_signing = published["use"] != "enc";
-    let jwk: Jwk = serde_json::from_value(published).ok().filter(|_| is_for_signing)?;
-    let key = DecodingKey::from_jwk(&jwk).ok()?;
-    // The library panics on a shorter one, when a token names it.
-    let is_whole = key.family() != AlgorithmFamily::Ed
-        || key.try_get_as_bytes().is_ok_and(|it| it.len() == ED25519_KEY_BYTES);
-    is_whole.then_some((jwk.common.key_id, key))
-}
-
-/// Whether a token says that it is for something else than calling an API.
-fn names_another_kind(header: &Header, claims: &Value) -> bool {
-    let all = claims.as_object().into_iter().flatten();
-    let named = all.filter(|(name, _)| KIND_CLAIMS.contains(&folded(name).as_str()));
-    let mut kinds = named.filter_map(|(_, kind)| kind.as_str()).chain(header.typ.as_deref());
-    let is_other = |kind: String| match kind.strip_suffix("+jwt") {
-        // RFC 8725, section 3.11.
-        Some(kind) => !kind.ends_with("at") && !kind.contains("access"),
-        None => ["id", "logout", "offline", "refresh"].contains(&kind.trim_end_matches("token")),
-    };
-    // A logout token need have no type, but always has its events.
-    claims["events"].is_object() || kinds.any(|kind| is_other(folded(kind)))
-}
-
-/// The same for `refresh_token`, `refresh-token` and `RefreshToken`.
-fn folded(word: &str) -> String {
-    word.to_lowercase().replace(['_', '-'], "")
-}
-
-/// An ID token tells an application who signed in. It is passed around as no secret, and is no
-/// leave to call an API. Few providers mark access tokens as RFC 9068 asks, so this goes by the signs.
-fn is_id_token(header: &Header, claims: &Value, audience: &str) -> bool {
-    let has_any = |names: &[&str]| names.iter().any(|name| !claims[name].is_null());
-    let says_access = has_any(&["scope", "scp"])
-        || header.typ.as_deref().is_some_and(|kind| kind.to_ascii_lowercase().ends_with("at+jwt"));
-    // An ID token's audience is the client that it was issued to.
-    let looks_like_id = has_any(&["nonce"]) || claims["azp"] == audience;
-    has_any(&["at_hash", "c_hash"]) || (looks_like_id && !says_access)
-}
-
 #[cfg(test)]
 mod tests {
+    use axum::response::Redirect;
     use futures_util::FutureExt;
     use tokio::time::sleep;
 
@@ -390,13 +359,6 @@ mod tests {
         assert_eq!(verdict("e30").await, Unauthenticated);
     }
 
-    #[test]
-    fn an_ed25519_key_that_is_too_short_is_left_out() {
-        let key = |x: String| serde_json::json!({"kty": "OKP", "crv": "Ed25519", "x": x});
-        assert!(usable_key(key("A".repeat(43))).is_some());
-        assert!(usable_key(key("A".repeat(42))).is_none());
-    }
-
     #[tokio::test]
     async fn keys_are_not_taken_from_a_provider_that_names_another_issuer() {
         for (suffix, is_taken) in [("", true), ("/other", false)] {
@@ -408,6 +370,21 @@ mod tests {
             tokio::spawn(axum::serve(listener, routes).into_future());
             let config = ProviderConfig { issuer, audience: "a".into(), name_claim: "sub".into() };
             assert_eq!(Provider::new(config).unwrap().fetch_keys().await.is_ok(), is_taken);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_redirect_that_is_not_followed_is_named() {
+        // Neither leads to a connection: one never ends, and the other is of no scheme that is spoken.
+        for next in ["/again", "ftp://127.0.0.1/keys"] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let issuer = format!("http://{}", listener.local_addr().unwrap());
+            let routes = axum::Router::new().fallback(async move || Redirect::temporary(next));
+            tokio::spawn(axum::serve(listener, routes).into_future());
+            let config = ProviderConfig { issuer, audience: "a".into(), name_claim: "sub".into() };
+            let fetched = Provider::new(config).unwrap().fetch_keys().await;
+            let error = fetched.err().unwrap().to_string();
+            assert!(error.contains("307") && error.contains(next), "{error}");
         }
     }
 

@@ -96,6 +96,8 @@ impl ServiceAccounts {
                     ));
                 }
                 Err(problem) if problem.kind == ProblemKind::Unavailable => refusal = problem,
+                // Only the cluster that has signed it has more to say.
+                Err(problem) if refusal == Problem::from(Refusal::BadToken) => refusal = problem,
                 Err(_) => {}
             }
         }
