@@ -29,6 +29,11 @@ pub(crate) struct Env {
     pub(crate) weather: Weather,
     /// How many ranges a node or a relay keeps.
     pub(crate) window: usize,
+    pub(crate) servers: usize,
+    /// What a relay's thread takes to read one link, or to take one step.
+    pub(crate) cost: Duration,
+    /// How many messages the caches have sent.
+    pub(crate) requests: u64,
     pub(crate) agenda: Agenda,
     pub(crate) network: Network,
     pub(crate) listeners: Listeners,
@@ -98,26 +103,50 @@ impl Env {
 
     pub(crate) fn tell_node(&mut self, from: Party, to: NodeId, message: ToNode) {
         let is_data = matches!(message, ToNode::Feed(..) | ToNode::Fetch(..));
-        self.send(from, Party::Node(to), Lane::of(is_data), Event::Node(to, message));
+        self.send(
+            from,
+            Party::Node(to),
+            Lane::of(is_data),
+            Duration::ZERO,
+            Event::Node(to, message),
+        );
     }
 
     pub(crate) fn tell_relay(&mut self, from: Party, to: RelayAt, message: ToRelay) {
         let is_data =
             matches!(message, ToRelay::Feed(..) | ToRelay::Load(_) | ToRelay::Fetched(..));
-        self.send(from, to.party(), Lane::of(is_data), Event::Relay(to, message));
+        self.requests += u64::from(matches!(from, Party::Server(_)));
+        self.send(from, to.party(), Lane::of(is_data), Duration::ZERO, Event::Relay(to, message));
     }
 
     pub(crate) fn tell_server(&mut self, from: RelayAt, to: ServerId, message: ToServer) {
-        let is_data = matches!(message, ToServer::Range(..) | ToServer::Snapshot(..));
-        self.send(from.party(), Party::Server(to), Lane::of(is_data), Event::Server(to, message));
+        self.tell_server_after(Duration::ZERO, from, to, message);
     }
 
-    fn send(&mut self, from: Party, to: Party, lane: Lane, message: Event) {
+    /// The same from a relay that takes this `long` to get round to it.
+    pub(crate) fn tell_server_after(
+        &mut self,
+        long: Duration,
+        from: RelayAt,
+        to: ServerId,
+        message: ToServer,
+    ) {
+        let is_data = matches!(message, ToServer::Range(..) | ToServer::Snapshot(..));
+        self.send(
+            from.party(),
+            Party::Server(to),
+            Lane::of(is_data),
+            long,
+            Event::Server(to, message),
+        );
+    }
+
+    fn send(&mut self, from: Party, to: Party, lane: Lane, delay: Duration, message: Event) {
         // A node and the relay inside it call each other.
         if from == to {
             return self.after(Duration::ZERO, message);
         }
-        let latency = self.latency();
+        let latency = delay + self.latency();
         let arrival = self.network.wire(from, to, lane).carry(self.now, latency);
         let Some(mut arrival) = arrival.filter(|_| !self.dice.chance(self.weather.loss)) else {
             self.network.wire(from, to, lane).disturb(self.now);

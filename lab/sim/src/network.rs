@@ -1,7 +1,7 @@
 //! Links that are usually in order and quick, and sometimes neither.
 
 use crate::clock::Time;
-use crate::party::Party;
+use crate::party::{Party, RelayAt};
 
 /// A fault may strike only the log's data, or only the rest.
 #[derive(Clone, Copy, Debug)]
@@ -40,10 +40,14 @@ pub(crate) struct Wire {
 }
 
 /// Every wire.
-#[derive(Default)]
-pub(crate) struct Network([[[Wire; 2]; Party::COUNT]; Party::COUNT]);
+pub(crate) struct Network(Vec<Vec<[Wire; 2]>>);
 
 impl Network {
+    pub(crate) fn new(servers: usize) -> Self {
+        let parties = RelayAt::COUNT + servers;
+        Self(vec![vec![Default::default(); parties]; parties])
+    }
+
     pub(crate) fn wire(&mut self, from: Party, to: Party, lane: Lane) -> &mut Wire {
         &mut self.0[from.index()][to.index()][lane as usize]
     }

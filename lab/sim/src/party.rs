@@ -9,7 +9,6 @@ use inforce_protocol::{CacheName, NodeName, RelayId, Roster, SiteName};
 const NODE_NAMES: [&str; 7] = ["n0", "n1", "n2", "n3", "n4", "n5", "n6"];
 const STATION_NAMES: [&str; 4] = ["r0", "r1", "r2", "r3"];
 const SITE_NAMES: [&str; 2] = ["east", "west"];
-const SERVER_NAMES: [&str; 5] = ["s0", "s1", "s2", "s3", "s4"];
 
 /// One of the machines that may run a node.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,10 +59,14 @@ impl NodeId {
 }
 
 impl ServerId {
-    pub(crate) const MAX_COUNT: usize = SERVER_NAMES.len();
+    /// The most in a run that has no crowd.
+    pub(crate) const FEW: usize = 5;
+
+    /// A number has to fit the first byte of an incarnation.
+    pub(crate) const MAX_COUNT: usize = 250;
 
     pub(crate) fn name(self) -> CacheName {
-        SERVER_NAMES[self.0].parse().expect("a well-formed name")
+        self.to_string().parse().expect("a well-formed name")
     }
 }
 
@@ -132,8 +135,6 @@ pub(crate) fn roster_of(nodes: &Nodes) -> Roster {
 }
 
 impl Party {
-    pub(crate) const COUNT: usize = RelayAt::COUNT + ServerId::MAX_COUNT;
-
     pub(crate) fn index(self) -> usize {
         match self {
             Self::Node(node) => node.0,
@@ -157,7 +158,7 @@ impl fmt::Debug for NodeId {
 
 impl fmt::Display for ServerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(SERVER_NAMES[self.0])
+        write!(f, "s{}", self.0)
     }
 }
 

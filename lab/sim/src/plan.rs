@@ -29,6 +29,9 @@ pub enum Scene {
     Pauses,
     /// The same as the first, while servers have holds. Only every third seed has it.
     Holds,
+    /// The same as the first, with up to 250 caches, whose relays run short of CPU time. Only every
+    /// hundredth seed has it.
+    Overload,
 }
 
 impl Scene {
@@ -157,7 +160,7 @@ pub(crate) enum Drill {
 
 impl Plan {
     pub(crate) fn draw(scene: Scene, regime: Regime, dice: &mut Dice) -> Self {
-        let servers = dice.within(1..ServerId::MAX_COUNT + 1);
+        let servers = dice.within(1..ServerId::FEW + 1);
         let usual = dice.pick(&LEASES_MS);
         let mixed = dice.chance(0.3);
         let mut lease = || {

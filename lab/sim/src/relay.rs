@@ -1,5 +1,6 @@
 //! A machine's relay, inside a node or apart: its two clocks, its starts and its crashes.
 
+mod cpu;
 mod process;
 
 use std::time::Duration;

@@ -5,6 +5,7 @@ mod contacts;
 mod drills;
 mod foundings;
 mod holds;
+mod overload;
 mod pauses;
 mod recovery;
 mod storm;
@@ -20,7 +21,7 @@ use crate::env::Env;
 use crate::event::{CacheTimer, Event, ToServer};
 use crate::judge::{Verdict, Violation, require};
 use crate::log::{HistoryId, Log};
-use crate::network::Lane;
+use crate::network::{Lane, Network};
 use crate::node::{Disk, Node};
 use crate::party::{NodeId, Party, RelayAt, ServerId, StationId};
 use crate::plan::{Plan, Regime, Scene, Site};
@@ -34,7 +35,12 @@ const MAX_EVENTS: usize = 1_000_000;
 
 /// Runs one scene of one seed from beginning to end.
 pub(crate) fn run(seed: u64, scene: Scene, traced: bool) -> Result<Tally, Violation> {
-    if scene == Scene::Holds && !seed.is_multiple_of(3) {
+    let one_seed_in = match scene {
+        Scene::Holds => 3,
+        Scene::Overload => overload::ONE_SEED_IN,
+        _ => 1,
+    };
+    if !seed.is_multiple_of(one_seed_in) {
         return Ok(Tally::default());
     }
     if scene != Scene::Storm {
@@ -43,7 +49,11 @@ pub(crate) fn run(seed: u64, scene: Scene, traced: bool) -> Result<Tally, Violat
         let regime =
             if dice.chance(1.0 / 3.0) { Regime::Adaptive } else { dice.pick(Regime::VARIANTS) };
         let plan = Plan::draw(scene, regime, &mut dice);
-        let plan = if scene == Scene::Holds { plan.with_holds() } else { plan };
+        let plan = match scene {
+            Scene::Holds => plan.with_holds(),
+            Scene::Overload => plan.with_a_crowd(&mut dice),
+            _ => plan,
+        };
         return World::<Bits>::new(&plan, dice, traced).run(&plan);
     }
     let mut tally = Tally::default();
@@ -105,8 +115,11 @@ impl<M: Model> World<M> {
             regime: plan.regime,
             weather: plan.weather,
             window: plan.window,
+            servers: plan.leases.len(),
+            cost: Duration::ZERO,
+            requests: 0,
             agenda: Default::default(),
-            network: Default::default(),
+            network: Network::new(plan.leases.len()),
             logs: vec![Log::new(&NodeId::all().take(plan.nodes).collect())],
             current: HistoryId::default(),
             disks: std::array::from_fn(|_| Disk::joining(HistoryId::default())),
@@ -202,6 +215,7 @@ impl<M: Model> World<M> {
             Scene::Storm | Scene::Holds => self.storm(plan)?,
             Scene::Pauses => self.pauses(plan)?,
             Scene::Foundings => self.foundings(plan)?,
+            Scene::Overload => self.overload(plan)?,
         }
         if plan.regime.has_random_policy() {
             self.env.tally.count(Count::StormsWithARandomPolicy);
@@ -265,6 +279,8 @@ impl<M: Model> World<M> {
         }
         self.env.tally.count(Count::Steps);
         require!(self.env.agenda.len() < MAX_EVENTS, Stuck, "messages multiply without end");
+        let acknowledged = self.env.judge.acknowledged.position();
+        let actor = if let Event::Server(it, _) = event { it.0..it.0 + 1 } else { 0..0 };
         match event {
             Event::Node(node, event) => self.nodes[node.0].handle(&mut self.env, event)?,
             Event::Relay(RelayAt::Node(node), event) => {
@@ -280,6 +296,11 @@ impl<M: Model> World<M> {
             Event::Write => self.keep_writing(),
         }
         self.env.judge.check_grants()?;
-        self.servers.iter().try_for_each(|it| it.host.check_fresh(&self.env))
+        // A crowd has one history and no frozen machine. So only its own step, or an acknowledgement,
+        // can make a server stale.
+        let looks_at_all = self.servers.len() <= ServerId::FEW
+            || acknowledged != self.env.judge.acknowledged.position();
+        let servers = if looks_at_all { &self.servers } else { &self.servers[actor] };
+        servers.iter().try_for_each(|it| it.host.check_fresh(&self.env))
     }
 }

@@ -9,6 +9,7 @@ use inforce_protocol::relay::{Effect, Settings, Step, Table, Upstream};
 use inforce_protocol::{self as protocol, FromRelay, Grant, Incarnation, Position, SignedRecord};
 
 use super::Machine;
+use super::cpu::Pass;
 use crate::clock::{Time, ms};
 use crate::env::Env;
 use crate::event::{
@@ -28,9 +29,6 @@ const TABLES: usize = 2;
 /// A table syncs far more often than there should be pauses.
 const STEP_WEIGHT: f64 = 0.1;
 
-/// The number of a link that carries one message.
-const PASSING_LINK: usize = ServerId::MAX_COUNT;
-
 const CARRY_EVERY: Duration = ms(1_000);
 
 /// One thread.
@@ -39,6 +37,9 @@ struct Thread {
     table: Table,
     /// What has arrived while it is paused, if it is.
     paused: Option<Vec<ToRelay>>,
+    pass: Pass,
+    /// Whether that pause is only the time that its last pass takes.
+    is_busy: bool,
     /// The relay's head and knowledge when it last synced.
     head: Option<Rc<Entry>>,
     knows: Knowledge,
@@ -60,7 +61,7 @@ pub(super) struct Process {
     pub(super) dials: Dials<NodeId>,
     /// The records that each node showed last, and when it may next be carried any.
     shown_by: [(Option<Rc<[SignedRecord]>>, Time); NodeId::COUNT],
-    caches: [CacheLink; ServerId::MAX_COUNT],
+    caches: Vec<CacheLink>,
     head: Option<Rc<Entry>>,
     /// The true end of the range, or the head, that the upstream half was last given.
     incoming: Rc<Entry>,
@@ -92,7 +93,14 @@ impl Process {
             if env.regime.has_random_policy() {
                 table.overrule(at_random);
             }
-            Thread { table, paused: None, head: None, knows: Knowledge::default() }
+            Thread {
+                table,
+                paused: None,
+                pass: Pass::default(),
+                is_busy: false,
+                head: None,
+                knows: Knowledge::default(),
+            }
         };
         let threads = std::array::from_fn(thread);
         machine.set_timer(env, Duration::ZERO, RelayTimer::Tick);
@@ -102,7 +110,7 @@ impl Process {
             threads,
             dials: Dials::default(),
             shown_by: Default::default(),
-            caches: Default::default(),
+            caches: vec![CacheLink::default(); env.servers.max(ServerId::FEW)],
             head: None,
             incoming: Rc::default(),
             followed: None,
@@ -226,8 +234,10 @@ impl Process {
             RelayTimer::Wake(index) => self.run_thread(env, machine, knows, index),
             RelayTimer::Resume(index) => {
                 let Some(arrived) = self.threads[index].paused.take() else { return };
-                // It was paused after a sync, and goes on from there.
-                self.give_turns(env, machine, index);
+                if !std::mem::take(&mut self.threads[index].is_busy) {
+                    // It was paused after a sync, and goes on from there.
+                    self.give_turns(env, machine, index);
+                }
                 arrived.into_iter().for_each(|event| self.hear_cache(env, machine, index, event));
                 self.run_thread(env, machine, knows, index);
             }
@@ -271,7 +281,7 @@ impl Process {
     }
 
     fn hear_cache(&mut self, env: &Env, machine: &Machine, index: usize, event: ToRelay) {
-        let Thread { table, paused, .. } = &mut self.threads[index];
+        let Thread { table, paused, pass, .. } = &mut self.threads[index];
         let now = machine.clocks(env.now);
         match (paused, event) {
             (Some(arrived), event) => arrived.push(event),
@@ -285,12 +295,14 @@ impl Process {
                 if let protocol::ToRelay::Request(request) = message {
                     cache.history = env.history_of(Some(request.origin));
                 }
+                pass.read(server, env.cost);
                 table.hear(now, server.0, message);
             }
             (None, ToRelay::Left(server, incarnation)) => {
-                table.open(PASSING_LINK, server.name());
-                table.hear(now, PASSING_LINK, protocol::ToRelay::Left(incarnation));
-                table.close(PASSING_LINK);
+                let passing_link = self.caches.len();
+                table.open(passing_link, server.name());
+                table.hear(now, passing_link, protocol::ToRelay::Left(incarnation));
+                table.close(passing_link);
             }
             _ => {}
         }
@@ -313,10 +325,20 @@ impl Process {
             return machine.set_timer(env, pause, RelayTimer::Resume(index));
         }
         self.give_turns(env, machine, index);
+        let thread = &mut self.threads[index];
+        let spent = std::mem::take(&mut thread.pass).spent(env.cost);
+        if !spent.is_zero() {
+            thread.paused = Some(Vec::new());
+            thread.is_busy = true;
+            machine.set_timer(env, spent, RelayTimer::Resume(index));
+        }
     }
 
     fn give_turns(&mut self, env: &mut Env, machine: &Machine, index: usize) {
-        while let Some(step) = self.threads[index].table.next_step(machine.clocks(env.now)) {
+        while !self.threads[index].pass.is_full()
+            && let Some(step) = self.threads[index].table.next_step(machine.clocks(env.now))
+        {
+            self.threads[index].pass.step(env.cost);
             match step {
                 Step::Turn { link, ranges, grant } => {
                     ranges
@@ -358,7 +380,7 @@ impl Process {
         for range in
             ranges.filter(|it| it.range.span.after < upto && Some(it.end.history) == cache.history)
         {
-            env.tell_server(machine.at, to, ToServer::Range(machine.at, cache.link, range.clone()));
+            self.send(env, machine, to, ToServer::Range(machine.at, cache.link, range.clone()));
         }
     }
 
@@ -388,7 +410,12 @@ impl Process {
             offered.add(Knowledge::of(head.history, [].into_iter()));
         }
         let shown = Shown { records: Rc::clone(&cache.shown), knows: offered };
-        env.tell_server(machine.at, to, ToServer::Grant(machine.at, cache.link, shown, grant));
+        self.send(env, machine, to, ToServer::Grant(machine.at, cache.link, shown, grant));
+    }
+
+    fn send(&self, env: &mut Env, machine: &Machine, to: ServerId, message: ToServer) {
+        let spent = self.threads[to.0 % TABLES].pass.spent(env.cost);
+        env.tell_server_after(spent, machine.at, to, message);
     }
 
     fn shown_to_loader(&self) -> Shown {

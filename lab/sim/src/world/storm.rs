@@ -170,7 +170,7 @@ impl<M: Model> World<M> {
 
     fn partition(&mut self, span: Duration) -> Count {
         let sides = self.env.dice.word();
-        // No party has so high a bit. Consensus goes on, which is harder on partial leases than life is.
+        // No party goes by so high a bit. Consensus goes on, which is harder on partial leases than life is.
         if sides >> 62 == 0 {
             for node in NodeId::all() {
                 let others = NodeId::all().filter(|&it| it != node).map(Party::Node);
@@ -178,7 +178,7 @@ impl<M: Model> World<M> {
             }
             return Count::Partitions;
         }
-        self.separate(|party| sides >> party.index() & 1 == 1, span)
+        self.separate(|party| sides >> (party.index() % 62) & 1 == 1, span)
     }
 
     /// Cuts off the parties that are `inside`: both ways, one way, or only from data.
