@@ -83,7 +83,7 @@ const AREAS: &[Area] = &[
     Area {
         name: "upgrades",
         about: "versions and formats",
-        stages: "",
+        stages: "verify-upgrade",
         packages: "",
         topics: "formats releases upgrades",
     },

@@ -10,6 +10,7 @@ mod jobs;
 mod lints;
 mod mutants;
 mod needs;
+mod releases;
 mod report;
 mod rust_tests;
 mod schedule;

@@ -7,7 +7,7 @@ use crate::needs::{CURL, NODE, Need, OPENSSL};
 use crate::rust_tests::Selection;
 use crate::shell::{FIXED_LEASES, sh};
 use crate::stage::Stage;
-use crate::{dependencies, deploy, dist, lints, sdks, soak, standards};
+use crate::{dependencies, deploy, dist, lints, releases, sdks, soak, standards};
 
 /// Where two could start, the earlier does, so the longest come first.
 #[rustfmt::skip]
@@ -57,6 +57,8 @@ pub(crate) const STAGES: &[Stage] = &[
     tests("guests", GUESTS).needs(GUESTS_NEED),
     INTEGRATION,
     Stage::tests("unit", UNIT).after(&[UNIT_TESTS]).quick(),
+    // Its build comes after those that more tests wait for.
+    releases::UPGRADE,
     // Nothing waits for these, so they come last in their lanes.
     lints::FMT,
     lints::TIDY,

@@ -17,6 +17,8 @@ pub mod mode;
 mod old_leavers;
 mod people;
 pub mod provision;
+#[cfg(test)]
+mod recorded;
 mod register;
 mod repeats;
 mod scopes;

@@ -1,9 +1,6 @@
 //! Replays the plans that release 0.2 logged. It had no guards: a plan's last entry applied only if
 //! no other entry had done anything since the leader last looked. Nothing here may ever change.
 
-#[cfg(test)]
-mod tests;
-
 use std::io;
 
 use bytes::Bytes;

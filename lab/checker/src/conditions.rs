@@ -76,6 +76,11 @@ impl<'a> Conditions<'a> {
         })
     }
 
+    /// When a server's agent was away for a restart, until it had caught up.
+    pub(crate) fn restarting(&self, server: Server) -> Spans {
+        self.until_recovered(|reach| *reach == Reach::Restarted(server))
+    }
+
     /// When a server may have to do without the relays of its site.
     pub(crate) fn detoured(&self, server: Server) -> Spans {
         self.until_recovered(

@@ -60,6 +60,8 @@ pub enum Event {
     HoldsReceipt(crate::holds::HoldsReceipt),
     /// The nemesis changed a server's scope.
     Rescoping(Rescoping),
+    /// The run upgrades the fleet, so no request may be given up.
+    Upgrading,
 }
 
 /// A change of one server's scope.
@@ -269,6 +271,9 @@ pub enum Reach {
     Outage,
     /// Relays apart from the nodes. They may delay a write by one lease of their own.
     Relays(RelayFault),
+    /// An agent that is stopped cleanly and started again. Its workers may wait, but must get answers.
+    /// Only its HTTP port is closed meanwhile.
+    Restarted(Server),
 }
 
 /// A fault on relays. A server that is listed in neither way must not notice it.

@@ -69,6 +69,7 @@ impl<'a> Checker<'a> {
         rules::inquiries::judge(self, &mut report);
         rules::trail::judge(self, &mut report);
         rules::waits::judge(self, &mut report);
+        rules::upgrades::judge(self, &mut report);
         rules::holds::judge(self, &mut report);
         rules::evidence::judge(self, &mut report);
         report

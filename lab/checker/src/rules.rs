@@ -9,5 +9,6 @@ pub(crate) mod restores;
 mod scopes;
 pub(crate) mod stores;
 pub(crate) mod trail;
+pub(crate) mod upgrades;
 pub(crate) mod waits;
 pub(crate) mod writes;

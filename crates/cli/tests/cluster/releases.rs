@@ -7,6 +7,7 @@ use std::process::Command;
 
 use inforce_api::Grant;
 use inforce_local::Config;
+use inforce_protocol::Version;
 use jiff::Timestamp;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -30,6 +31,12 @@ async fn the_disks_backup_and_archive_of_0_1_0_give_the_answers_that_it_gave() {
 #[tokio::test]
 async fn the_disks_backup_and_archive_of_0_2_0_give_the_answers_that_it_gave() {
     answers_as_before("0.2.0").await;
+}
+
+/// They hold scopes, enrolments, revoked certificates and a team's store too.
+#[tokio::test]
+async fn the_disks_backup_and_archive_of_0_3_0_give_the_answers_that_it_gave() {
+    answers_as_before("0.3.0").await;
 }
 
 /// Its disks come back as that release left them, with no founding record.
@@ -112,6 +119,7 @@ fn resume(config: &mut Config, release: &str) {
     fs::write(&config.binary, script).unwrap();
     fs::set_permissions(&config.binary, fs::Permissions::from_mode(0o700)).unwrap();
 
+    config.node_args.push("--upgrade-trial=0s".into());
     config.servers = 1;
     // Routes take the place of the ports that the fixture's log names.
     config.proxied_nodes = true;
@@ -119,6 +127,8 @@ fn resume(config: &mut Config, release: &str) {
 }
 
 async fn assert_answers(cluster: &Cluster) {
+    let has_risen = async || cluster.client.status().await.unwrap().version == Version::NEWEST;
+    eventually("the newest rules apply", has_risen).await;
     assert_recorded_answers(cluster).await;
     cluster.inforce("audit verify").run().await.succeeded();
     for day in [1, 2] {
@@ -142,7 +152,8 @@ async fn assert_recorded_answers(cluster: &Cluster) {
         ("store-2.jsonl", "export --store store-2"),
     ] {
         let mut expected = recorded(file);
-        if let Some(creation) = expected.lines().find(|it| it.contains("create_store")) {
+        let creation = expected.lines().find(|it| it.contains("create_store"));
+        if let Some(creation) = creation.filter(|_| !expected.contains("close_store")) {
             let id = &serde_json::from_str::<Value>(creation).unwrap()["id"];
             // Listing the deactivated `Jo` has a copy lock her out in lower case too.
             let mut users = vec!["Jo-1", "Jo-2", "di-1", "di-2", "ed-1", "ed-2"];
@@ -156,9 +167,25 @@ async fn assert_recorded_answers(cluster: &Cluster) {
         }
         assert_eq!(sorted_lines(&export(command).await), sorted_lines(&expected));
     }
+    // Release 0.3 was the first to have these.
+    if let Ok(status) = fs::read(cluster.dir().join("answers/status.json")) {
+        let old: Value = serde_json::from_slice(&status).unwrap();
+        let new = reply(cluster.http(0, Method::GET, "/v1/status")).await.1;
+        assert_eq!(new["scopes"], old["scopes"]);
+        assert_eq!(new["size"]["ceiling_bytes"], 3_002_000_000_u64);
+        for (file, command) in
+            [("cafe-1.jsonl", "export --store cafe-1"), ("cafe-2.jsonl", "export --store cafe-2")]
+        {
+            assert_eq!(sorted_lines(&export(command).await), sorted_lines(&recorded(file)));
+        }
+    }
     for line in recorded("replies.txt").lines() {
         let (path, old) = line.split_once(' ').unwrap();
-        let old = serde_json::from_str(old).unwrap();
+        let mut old: Value = serde_json::from_str(old).unwrap();
+        if path == "/v1/stores" {
+            // It is where the log had come to.
+            old.as_object_mut().unwrap().remove("position");
+        }
         for node in 0..3 {
             assert_kept(&old, &reply(cluster.http(node, Method::GET, path)).await.1);
         }

@@ -1,7 +1,9 @@
-//! Neighbouring versions work side by side (V1).
+//! When the cluster version rises, and who may stay behind (V1). The stage `verify-upgrade` runs two
+//! real builds side by side.
 
 use std::fs;
 use std::sync::Arc;
+use std::time::Duration;
 
 use inforce_local::Process;
 use inforce_protocol::Version;
@@ -45,41 +47,26 @@ async fn versions(cluster: &Cluster) -> Vec<Version> {
 }
 
 #[tokio::test]
-async fn a_rolling_upgrade_refuses_nothing_and_can_be_undone_until_the_last_member_has_it() {
+async fn the_way_back_stays_open_while_a_server_is_older_and_then_closes_by_itself() {
     let cluster = start_older().await;
-    let roll = async |node: usize, forwards: bool| {
-        cluster.inforce(&format!("drain node-{}", node + 1)).run().await.succeeded();
-        let member = &cluster.nodes()[node];
-        if forwards {
-            upgrade(member).await
-        } else {
-            go_back(member).await
-        }
-        cluster.wait_for_node(node).await.unwrap();
-    };
-    let upgrading = cluster.under_load(async |load| {
-        for (node, forwards) in [(0, true), (1, true), (0, false), (2, true), (0, true)] {
-            roll(node, forwards).await;
-            load.goes_on().await;
-            assert_eq!(versions(&cluster).await, [Version::OLDEST; 3]);
-        }
-        assert_eq!(load.refused(), 0);
-        let only_servers = async || {
-            let awaited = cluster.client.status().await.unwrap().upgrade_waits_for;
-            !awaited.is_empty() && awaited.iter().all(|it| it.contains("server"))
-        };
-        eventually("only the servers are awaited", only_servers).await;
+    upgrade(&cluster.server(0)).await;
+    for (index, node) in cluster.nodes().iter().enumerate() {
+        upgrade(node).await;
+        cluster.wait_for_node(index).await.unwrap();
+    }
+    // Longer than the nodes wait once they see nobody older.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    assert_eq!(versions(&cluster).await, [Version::OLDEST; 3]);
+    for node in 0..3 {
+        let awaited = cluster.client.only(node).status().await.unwrap().upgrade_waits_for;
+        assert!(
+            !awaited.is_empty() && awaited.iter().all(|it| it.contains("server")),
+            "{awaited:?}"
+        );
+    }
 
-        // A server refuses while its own agent restarts, but nothing may be stale or lost.
-        for server in cluster.servers() {
-            assert_eq!(versions(&cluster).await, [Version::OLDEST; 3]);
-            upgrade(&server).await;
-            cluster.wait_for_servers(&[server]).await.unwrap();
-            load.goes_on().await;
-        }
-        eventually("it rises", async || versions(&cluster).await == [Version::NEWEST; 3]).await;
-    });
-    upgrading.await;
+    upgrade(&cluster.server(1)).await;
+    eventually("it rises", async || versions(&cluster).await == [Version::NEWEST; 3]).await;
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ mod expiries;
 mod providers;
 mod rules;
 mod starving;
+mod upgrades;
 
 use std::io;
 use std::ops::Range;

@@ -33,6 +33,7 @@ pub(crate) fn judge(
         checker,
         handle,
         unhealthy: checker.conditions.unhealthy(handle.server),
+        restarting: checker.conditions.restarting(handle.server),
         leaseless: checker.conditions.leaseless(handle.server),
         leaseless_neighbours: (0..handle.neighbours)
             .map(|it| checker.conditions.leaseless(it))
@@ -66,6 +67,7 @@ struct Judge<'a> {
     checker: &'a Checker<'a>,
     handle: &'a Handle,
     unhealthy: Spans,
+    restarting: Spans,
     leaseless: Spans,
     leaseless_neighbours: Vec<Spans>,
     stranded: Spans,
@@ -204,6 +206,9 @@ impl Judge<'_> {
             return;
         }
         let whole = Span { from: round.began, to: round.end() };
+        if !self.restarting.meeting(whole).is_empty() {
+            return;
+        }
         let is_detoured = !self.detoured.meeting(whole).is_empty();
         let own = if stage.trusts_no_clock { TRIPS_WITHOUT_A_CLOCK } else { is_detoured.into() };
         let must_dial = !self.unlinked.meeting(whole).is_empty();
@@ -259,6 +264,7 @@ impl Judge<'_> {
         } else if conditions.stage.is_none()
             || from_the_future
             || !self.unhealthy.meeting(span).is_empty()
+            || (round.manner == Manner::Http && !self.restarting.meeting(span).is_empty())
         {
             Duty::Either
         } else if conditions.starved.meeting(span).is_empty() {

@@ -114,8 +114,9 @@ fn copying(checker: &Checker) -> HashSet<u64> {
 fn silenced(faults: &[&Fault], span: Span) -> Vec<Server> {
     let servers = faults.iter().filter_map(|fault| match &fault.reach {
         Reach::Silenced(servers) | Reach::Relayed(servers) if fault.span.meets(span) => {
-            Some(servers)
+            Some(&servers[..])
         }
+        Reach::Restarted(server) if fault.span.meets(span) => Some(std::slice::from_ref(server)),
         _ => None,
     });
     servers.flatten().copied().collect()
@@ -147,6 +148,7 @@ fn through(fault: &Fault, acknowledged: &[Span], report: &mut Report) {
         | Reach::Silenced(_)
         | Reach::Relayed(_)
         | Reach::Hampered(_)
+        | Reach::Restarted(_)
         | Reach::Relays(_) => {}
     }
 }

@@ -9,4 +9,5 @@ mod restores;
 mod runs;
 mod scopes;
 mod stores;
+mod upgrades;
 mod writes;

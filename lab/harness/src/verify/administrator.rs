@@ -83,6 +83,7 @@ pub(crate) struct Administrator {
     youngest_success: Mutex<Moment>,
     watched: Mutex<Vec<(Position, Option<u64>)>>,
     is_closing: AtomicBool,
+    never_gives_up: AtomicBool,
 }
 
 impl Administrator {
@@ -101,12 +102,18 @@ impl Administrator {
             youngest_success: Default::default(),
             watched: Default::default(),
             is_closing: Default::default(),
+            never_gives_up: Default::default(),
         })
     }
 
     /// Talks to these nodes from now on.
     pub(crate) fn turn_to(&self, client: Client) {
         *self.client.lock() = client;
+    }
+
+    /// Sends every request until it is decided, as the product's own client does.
+    pub(crate) fn never_give_up(&self) {
+        self.never_gives_up.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn has_succeeded_since(&self, moment: Moment) -> bool {
@@ -178,7 +185,7 @@ impl Administrator {
                 break;
             }
             in_doubt |= outcomes.iter().any(|outcome| *outcome != Outcome::NotApplied);
-            if !in_doubt && random_ratio(1, 2) {
+            if !in_doubt && !self.never_gives_up.load(Ordering::Relaxed) && random_ratio(1, 2) {
                 return false;
             }
             sleep(RETRY_BACKOFF).await;

@@ -61,6 +61,11 @@ pub(crate) struct Args {
     /// Keep sessions open under holds, on the first 8 servers
     #[arg(long, conflicts_with_all = ["restores", "layout"])]
     pub(crate) holds: bool,
+    /// Instead of the usual faults, start with this earlier build of inforce, upgrade, go back and
+    /// upgrade for good. The inforce-lab beside it runs all workers but one on each server
+    #[arg(long, value_name = "PATH", requires = "sites")]
+    #[arg(conflicts_with_all = ["restores", "absences", "stages", "scopes", "layout", "lease"])]
+    pub(crate) upgrade_from: Option<PathBuf>,
     /// Chooses the changes, the faults and their victims [default: a new one]
     #[arg(long)]
     pub(crate) seed: Option<u64>,

@@ -9,6 +9,7 @@ mod nodes;
 mod scopes;
 mod servers;
 mod sites;
+mod upgrade;
 
 use std::{ops::Range, time::Duration};
 
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep};
 use self::links::Links;
 use self::nodes::stages::Backup;
 pub(super) use self::nodes::stages::rehearse;
+use crate::binaries::Build;
 use crate::verify::{flags::Args, testbed::Testbed};
 
 const POLL: Duration = Duration::from_millis(20);
@@ -35,6 +37,10 @@ pub(super) async fn run(testbed: &Testbed, seed: u64, args: &Args) -> Result<Vec
         let random = StdRng::seed_from_u64(seed ^ (number << 60));
         Lane { testbed, links: &links, random, only, until, rescoping: rescoping.as_ref() }
     };
+    if args.upgrade_from.is_some() {
+        upgrade::run(lane(1), lane(2), &Build::find(args.binary.as_deref())?.inforce).await?;
+        return Ok(Vec::new());
+    }
     let (backups, ..) = tokio::try_join!(
         nodes::lane(lane(1), args),
         servers::lane(lane(2)),
@@ -58,6 +64,10 @@ struct Lane<'a> {
 
 /// A fault's name, and what to do.
 type Card<T> = (&'static str, T);
+
+fn card<T: Copy>(deck: &[Card<T>], name: &str) -> T {
+    deck.iter().find(|it| it.0 == name).expect("the deck has that card").1
+}
 
 impl<'a> Lane<'a> {
     async fn lock_scopes(&self) -> Option<MutexGuard<'a, ()>> {

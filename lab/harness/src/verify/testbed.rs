@@ -80,6 +80,8 @@ pub(crate) struct Testbed {
 struct ProbeFlags<'a> {
     args: &'a Args,
     worker: PathBuf,
+    /// Runs the last worker of each server. In an upgrade, it is of the newer build.
+    last_worker: PathBuf,
     fleet: &'a Fleet,
     records: PathBuf,
     board: PathBuf,
@@ -90,7 +92,9 @@ struct ProbeFlags<'a> {
 impl Testbed {
     /// Returns once every server answers.
     pub(crate) async fn set(args: &Args, dir: &Path) -> Result<Self> {
-        let Build { inforce, worker } = Build::find(args.binary.as_deref())?;
+        let build = Build::find(args.binary.as_deref())?;
+        let earlier = args.upgrade_from.as_deref().map(|it| Build::find(Some(it))).transpose()?;
+        let Build { inforce, worker } = earlier.unwrap_or_else(|| build.clone());
         let has_neighbours = worker != inforce;
         let clock = Clock::start();
         let records = dir.join("records");
@@ -108,6 +112,7 @@ impl Testbed {
         let probe_flags = ProbeFlags {
             args,
             worker,
+            last_worker: build.worker,
             fleet: &fleet,
             records: if has_neighbours { records.clone() } else { records.join(BEFORE_NEIGHBOURS) },
             board,
@@ -330,9 +335,12 @@ impl ProbeFlags<'_> {
         let config = ServerConfig { lease: self.args.lease, site, http, proxied: wired, args };
         let server = self.fleet.plan_server(&config)?;
         let log = self.fleet.dir().join("logs").join(format!("{}-workers.log", server.name));
-        let workers = (0..self.args.workers)
-            .map(|worker| Process::new(self.argv(index, &server, wired && worker == 0), &log))
-            .collect();
+        let worker = |nth| {
+            let program =
+                if nth + 1 < self.args.workers { &self.worker } else { &self.last_worker };
+            Process::new(self.argv(program, index, &server, wired && nth == 0), &log)
+        };
+        let workers = (0..self.args.workers).map(worker).collect();
         Ok(Host { server, workers })
     }
 
@@ -341,18 +349,21 @@ impl ProbeFlags<'_> {
         let flags: Vec<_> = urls.map(|url| format!("--fallback={url}")).collect();
         let log = self.fleet.dir().join("logs").join("fallback-workers.log");
         let probe = |(index, host): (usize, &Host)| {
-            Process::new([self.argv(index, &host.server, false), flags.clone()].concat(), &log)
+            Process::new(
+                [self.argv(&self.worker, index, &host.server, false), flags.clone()].concat(),
+                &log,
+            )
         };
         hosts.iter().take(flags.len()).enumerate().map(probe).collect()
     }
 
-    fn argv(&self, index: usize, server: &Server, on_wire: bool) -> Vec<String> {
+    fn argv(&self, program: &Path, index: usize, server: &Server, on_wire: bool) -> Vec<String> {
         let Args { checks, servers, workers, .. } = *self.args;
         let mut argv = vec![
             // Not a flag, which the probe of another `--binary` might refuse.
             "/usr/bin/env".into(),
             format!("INFORCE_PROBE_SEED={}", chance::random_range(0..u64::MAX)),
-            self.worker.display().to_string(),
+            program.display().to_string(),
             "verify".into(),
             "probe".into(),
             format!("--records={}", self.records.display()),

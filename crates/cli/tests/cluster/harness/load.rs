@@ -46,11 +46,6 @@ impl Load {
         eventually("writes go on", async || (0..WRITERS).all(is_further)).await;
     }
 
-    /// How many checks have been refused so far.
-    pub(crate) fn refused(&self) -> usize {
-        self.refused.get()
-    }
-
     async fn write(&self, cluster: &Cluster, writer: usize) {
         while !self.done.get() {
             let round = self.rounds[writer].get();

@@ -92,7 +92,74 @@ large_requests() {
     remove revoke-all firm-$1
 }
 
-changes() { for kind in grants administration provisioning tuples models large_requests; do $kind $1; done; }
+# Each of these undoes an earlier change.
+reversals() {
+    inforce join kim-$1 nurses-$1
+    inforce set-parent bed/$1 ward/$1
+    inforce grant kim-$1 read desk/$1
+    inforce suspend kim-$1
+    inforce resume kim-$1
+    remove leave kim-$1 nurses-$1
+    remove unset-parent bed/$1 ward/$1
+    remove revoke kim-$1 read desk/$1
+    inforce admin appoint lee-$1 --read --outside-directory
+    inforce admin issue-token lee-$1 --out lee-$1.token
+    inforce admin revoke-token lee-$1 "$(grep -oE '[0-9]+' lee-$1.token | head -n 1)"
+    inforce admin dismiss lee-$1
+    user=$(api POST /scim/v2/Users "{\"userName\": \"max-$1\"}" | field '["id"]')
+    api PUT "/scim/v2/Users/$user" "{\"userName\": \"maxi-$1\"}"
+    api PATCH "/scim/v2/Users/$user" '{"Operations": [{"op": "replace", "path": "active", "value": false}]}'
+    api DELETE "/scim/v2/Users/$user"
+    # A refusal is logged too.
+    ! inforce grant kim-$1 read ward/9 --token-file maria-$1.token || exit 1
+}
+
+# A team has a store of its own, which names only its groups. Another store is copied, and deleted.
+teams() {
+    inforce store create cafe-$1
+    older=$(inforce model write cafe-$1 "$here/model.json" --json | field '["created"]')
+    inforce model write cafe-$1 "$here/model.json"
+    remove model retire cafe-$1 "$older"
+    inforce store bind cafe-$1 member --groups group/cafe-
+    inforce admin appoint nia-$1 --own-store cafe-$1 --outside-directory
+    inforce join ola-$1 group/cafe-staff
+    inforce grant group:cafe-staff#member treats patient:1 --store cafe-$1
+    inforce grant user:pat treats patient:1 --store cafe-$1
+    remove revoke user:pat treats patient:1 --store cafe-$1
+
+    inforce store create copy-$1
+    change() { echo "$1" >change.jsonl && remove apply change.jsonl; }
+    change "{\"op\": \"close_store\", \"store\": \"copy-$1\"}"
+    inforce model write copy-$1 "$here/model.json"
+    change "{\"op\": \"open_store\", \"store\": \"copy-$1\"}"
+    change "{\"op\": \"add_people\", \"users\": [\"quin-$1\"]}"
+    inforce store bind copy-$1 member
+    remove store unbind copy-$1
+    inforce store supply copy-$1 patient#blocked
+    remove store unsupply copy-$1 patient#blocked --lift-lockout
+    remove store delete copy-$1
+}
+
+# Of 2 servers that enrol, one has a scope and holds, and the other is revoked.
+servers() {
+    node=$(api GET /v1/status | field '["nodes"][0]["address"]')
+    inforce cert tokens till-$1 --out tokens --stores cafe-$1 --holds
+    inforce cert tokens lost-$1 unused-$1 --out tokens
+    for server in till-$1 lost-$1; do
+        for _ in enrols renews; do
+            inforce cert enrol --tls "$server" --node "node-1=$node" --enrol-token-file "tokens/$server.token"
+        done
+    done
+    inforce cert scope east-$1 --relays --stores cafe-$1 --grants
+    inforce cert revoke-server lost-$1 --allow-unknown
+    inforce cert issue cache stolen-$1 --out stolen-$1 --ca cluster/ca
+    inforce cert revoke stolen-$1/cert.pem
+    inforce admin ceiling "300$1"
+}
+
+changes() {
+    for kind in grants administration provisioning tuples models large_requests reversals teams servers; do $kind $1; done
+}
 
 # Hal has so many tuples that the sweep needs several entries, and the backup must come before the last.
 back_up_before_the_sweep_ends() {
@@ -133,10 +200,11 @@ changes 2
 # Until the trail says when its last entry was in force, and the archive has that too.
 sleep 3
 api GET /v1/export >answers/grants.csv
-for day in 1 2; do inforce export --store store-$day >answers/store-$day.jsonl; done
+for store in {store,cafe}-{1,2}; do inforce export --store $store >answers/$store.jsonl; done
+api GET /v1/status >answers/status.json
 # Hal's entries in the trail are long, and the hashes of the later ones stand for them.
 audit=(/v1/audit?oldest_first=true\&{limit=30,after=$position})
-for path in "${audit[@]}" /v1/{administrators,break-glass{,?reviewed=true}} /scim/v2/{Users,Groups}; do
+for path in "${audit[@]}" /v1/{stores,administrators,break-glass{,?reviewed=true}} /scim/v2/{Users,Groups}; do
     echo "$path $(api GET "$path")"
 done >answers/replies.txt
 stop

@@ -120,11 +120,8 @@ const ABSENCES: &[Card<(Targets, FaultKind)>] = &[
 ];
 
 pub(super) async fn lane(lane: Lane<'_>, args: &Args) -> Result<Vec<Backup>> {
-    let fleet = &lane.testbed.fleet;
-    let roster = fleet.nodes()[..fleet.config().nodes].to_vec();
-    let mut this = NodeLane { lane, roster, backups: Vec::new() };
+    let mut this = NodeLane::new(lane)?;
     let mut hand = Vec::new();
-    this.lane.testbed.administrator.turn_to(this.client()?);
     let (deck, mut stages) = match args {
         Args { stages: true, .. } => (stages::deck(args), Some(this.time_a_stage(args).await?)),
         Args { absences: true, .. } => (ABSENCES, None),
@@ -142,7 +139,7 @@ pub(super) async fn lane(lane: Lane<'_>, args: &Args) -> Result<Vec<Backup>> {
     Ok(this.backups)
 }
 
-struct NodeLane<'a> {
+pub(super) struct NodeLane<'a> {
     lane: Lane<'a>,
     /// The voters, with the next victims first.
     roster: Vec<Arc<Node>>,
@@ -150,6 +147,33 @@ struct NodeLane<'a> {
 }
 
 impl<'a> NodeLane<'a> {
+    pub(super) fn new(lane: Lane<'a>) -> Result<Self> {
+        let fleet = &lane.testbed.fleet;
+        let roster = fleet.nodes()[..fleet.config().nodes].to_vec();
+        let this = Self { lane, roster, backups: Vec::new() };
+        this.lane.testbed.administrator.turn_to(this.client()?);
+        Ok(this)
+    }
+
+    /// Injects the fault of this name, with the node at this place in the fleet as its first `victim`.
+    pub(super) async fn play(&mut self, kind: &str, victim: Option<usize>) -> Result<()> {
+        let (targets, harm) = super::card(DECK, kind);
+        self.line_up(targets).await?;
+        victim.inspect(|&it| self.put_first(it));
+        self.harm(kind, targets, harm).await
+    }
+
+    /// Drains the node at this place in the fleet, stops it and starts it.
+    pub(super) async fn restart(&mut self, kind: &str, node: usize) -> Result<()> {
+        self.put_first(node);
+        self.harm(kind, Anyone, FaultKind::Roster(Operation::Drain)).await
+    }
+
+    fn put_first(&mut self, node: usize) {
+        let first = &self.lane.testbed.fleet.nodes()[node];
+        self.roster.sort_by_key(|it| it.name != first.name);
+    }
+
     async fn line_up(&mut self, targets: Targets) -> Result<()> {
         let leader = self.lane.testbed.fleet.leader().await?;
         self.roster.sort_by(|one, other| one.name.cmp(&other.name));

@@ -118,6 +118,11 @@ pub(super) async fn worker_lane(mut lane: Lane<'_>) -> Result<()> {
 }
 
 impl Lane<'_> {
+    /// Injects the fault of this name.
+    pub(super) async fn play_on_a_server(&mut self, kind: &str) -> Result<()> {
+        self.harm_server(kind, super::card(DECK, kind)).await
+    }
+
     async fn harm_server(&mut self, kind: &str, harm: FaultKind) -> Result<()> {
         let testbed = self.testbed;
         let hosts = self.choose_hosts(harm);

@@ -61,16 +61,27 @@ pub(super) async fn lane(mut lane: Lane<'_>) -> Result<()> {
         && let Some((kind, harm)) = lane.deal(DECK, &mut hand)
     {
         lane.pause(1_500..3_500).await;
-        let site = lane.random.random_range(0..fleet.config().sites);
-        let _alone = lane.links.sites.lock().await;
-        let fault = lane.harm_site(kind, site, harm).await?;
-        fleet.wait_for_relays(fleet.relays()).await?;
-        fault.over();
+        lane.harm_any_site(kind, harm).await?;
     }
     Ok(())
 }
 
 impl<'a> Lane<'a> {
+    /// Injects the fault of this name.
+    pub(super) async fn play_on_a_site(&mut self, kind: &str) -> Result<()> {
+        self.harm_any_site(kind, super::card(DECK, kind)).await
+    }
+
+    async fn harm_any_site(&mut self, kind: &str, harm: FaultKind) -> Result<()> {
+        let fleet = &self.testbed.fleet;
+        let site = self.random.random_range(0..fleet.config().sites);
+        let _alone = self.links.sites.lock().await;
+        let fault = self.harm_site(kind, site, harm).await?;
+        fleet.wait_for_relays(fleet.relays()).await?;
+        fault.over();
+        Ok(())
+    }
+
     async fn harm_site(
         &mut self,
         kind: &str,

@@ -1,5 +1,5 @@
-//! Release 0.2's entries have the replies, spend the fuel and leave the state that they did under it.
-//! journal/replaying-0.2.md says how its code recorded them.
+//! The entries of each release have the replies, spend the fuel and leave the state that they did under
+//! it. journal/replaying-0.2.md says how its code recorded them.
 
 use std::collections::BTreeSet;
 
@@ -71,7 +71,20 @@ fn replay((start, steps): &History, restarts: bool) -> Result<(), String> {
 
 #[test]
 fn recorded_histories_replay_exactly() {
-    let recorded = zstd::decode_all(&include_bytes!("recorded.zst")[..]).unwrap();
+    // Each kind has both decided a request and left one undecided.
+    let decided = replay_all(include_bytes!("recorded/0.2.zst"));
+    assert_eq!(decided.len(), 8, "{decided:?}");
+}
+
+#[test]
+fn those_of_0_3_replay_exactly() {
+    let decided = replay_all(include_bytes!("recorded/0.3.zst"));
+    assert_eq!(decided.len(), 8, "{decided:?}");
+}
+
+/// Returns the kinds of entry that it has met, and whether they decided their requests.
+fn replay_all(recorded: &[u8]) -> BTreeSet<(&'static str, bool)> {
+    let recorded = zstd::decode_all(recorded).unwrap();
     let mut unread = &recorded[..];
     let mut decided = BTreeSet::new();
     while !unread.is_empty() {
@@ -81,17 +94,20 @@ fn recorded_histories_replay_exactly() {
         assert_eq!(replay(&history, true), Ok(()));
         decided.extend(history.1.iter().filter_map(|it| Some((kind_of(&it.0)?, !it.1.is_empty()))));
     }
-    // Each kind has both decided a request and left one undecided.
-    assert_eq!(decided.len(), 8, "{decided:?}");
+    decided
 }
 
 fn kind_of(entry: &Committed) -> Option<&'static str> {
     let Body::Proposed { command: Some(command), .. } = &entry.body else { return None };
     match Command::decode(command).unwrap() {
-        (Command::SearchedInSecond(_), _) => Some("a search"),
-        (Command::Stage(StageCommand::Step { step: Step::CommitInSecond(..), .. }), _) => {
-            Some("a commit")
-        }
+        (Command::SearchedInSecond(_) | Command::Searched(_), _) => Some("a search"),
+        (
+            Command::Stage(StageCommand::Step {
+                step: Step::CommitInSecond(..) | Step::Commit(..),
+                ..
+            }),
+            _,
+        ) => Some("a commit"),
         (Command::Fueled(_), inner) => match Command::decode(inner).unwrap().0 {
             Command::Write { .. } => Some("a write"),
             Command::Provision(_) => Some("a provider's request"),
