@@ -21,6 +21,15 @@ pub struct LogQuery {
     pub backup_unix_ms: u64,
 }
 
+/// The query of `POST /v1/release`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReleaseQuery {
+    /// Root has seen to the doubts that a refusal has listed.
+    pub accept_doubts: bool,
+}
+
 /// The body of `POST /v1/amend`. A history is named by 16 hexadecimal digits, as in the status.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

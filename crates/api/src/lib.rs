@@ -39,7 +39,7 @@ mod typed;
 mod write;
 
 pub use age::{AGE_HEADER, MAX_AGE, check_age};
-pub use archive::{AmendRequest, LogQuery, SealRequest};
+pub use archive::{AmendRequest, LogQuery, ReleaseQuery, SealRequest};
 pub use audit::{
     AuditEntry, AuditPage, AuditQuery, Effect, PastQuery, SegmentQuery, Segments, TrimRequest,
     TupleEffects, Verification, VerifyQuery, WatchQuery,

@@ -35,4 +35,4 @@ pub use inforce_scim::is_repeated_apart;
 pub use inforce_state::FoundingKind;
 pub use lifted::{id_of_repeat, is_naming, is_providers, is_repeat};
 pub use node::{Config, Node, StartError};
-pub use replay::{Omission, Replay};
+pub use replay::{Affected, Omission, Original, Replay};

@@ -4,6 +4,8 @@
 //! lock-out that the hold has taken, but apply after it. So the lock-out must be the last word on its
 //! subject when the hold ends.
 
+mod doubts;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use inforce_api::{
@@ -16,6 +18,8 @@ use inforce_rights::ROOT_ACTOR;
 use inforce_scim::{Id, Naming, Operation};
 use inforce_state::State;
 
+pub(crate) use self::doubts::{Doubts, Owed};
+
 /// The lock-outs that one refusal spells out.
 const MAX_NAMED: usize = 100;
 
@@ -23,7 +27,7 @@ const MAX_NAMED: usize = 100;
 const REPEAT: &str = "left-out-";
 
 /// The ways to lock a subject out. Other changes undo each.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Lock {
     Suspension,
     Deactivation,
@@ -53,6 +57,14 @@ pub(crate) struct Review {
     reactivated: HashSet<String>,
     last_words: HashMap<(Lock, String), LastWord>,
     lifted: Vec<Change>,
+    doubts: Doubts,
+}
+
+/// What stands in the way of a release.
+pub(crate) struct Findings {
+    /// The lock-outs of the hold that a later request has undone.
+    pub(crate) lifted: Vec<Change>,
+    pub(crate) doubts: Doubts,
 }
 
 /// A new id for a request that repeats one which a restore has left out.
@@ -67,22 +79,11 @@ pub fn is_providers(entry: &AuditEntry) -> bool {
 
 /// Whether `entry` repeats a request that a restore has left out.
 pub fn is_repeat(entry: &AuditEntry) -> bool {
-    entry.actor.as_str() == ROOT_ACTOR && entry.id.as_ref().is_some_and(is_id_of_repeat)
-}
-
-pub(crate) fn is_id_of_repeat(id: &RequestId) -> bool {
-    id.starts_with(REPEAT)
-}
-
-/// Whether `entry`, which is of a hold, has locked `subject` out, and is no repeat.
-pub(crate) fn is_own_lockout(entry: &AuditEntry, subject: &Name) -> bool {
-    entry.outcome == AuditOutcome::Applied
-        && !is_repeat(entry)
-        && entry.changes.iter().filter_map(locked).any(|it| it.1 == subject_of(subject))
+    entry.actor.as_str() == ROOT_ACTOR && entry.id.as_ref().is_some_and(|it| it.starts_with(REPEAT))
 }
 
 /// The `changes`, as `inforce apply` reads them.
-pub(crate) fn lines_of(changes: &[Change]) -> String {
+fn lines_of(changes: &[Change]) -> String {
     let lines = changes.iter().map(|it| serde_json::to_string(it).expect("a change suits JSON"));
     Vec::from_iter(lines).join("\n")
 }
@@ -114,12 +115,11 @@ impl Review {
         Self { source: source.position, ..Self::default() }
     }
 
-    /// The lock-outs of the hold that a later request has undone. A hold goes on through a restore
-    /// of the held cluster.
+    /// Reads the whole hold, which goes on through a restore of the held cluster.
     pub(crate) fn lifted_lockouts<E>(
         mut self,
         mut search: impl FnMut(&AuditQuery) -> Result<AuditPage, E>,
-    ) -> Result<Vec<Change>, E> {
+    ) -> Result<Findings, E> {
         let mut query = AuditQuery { limit: PageSize::MAX, ..AuditQuery::default() };
         loop {
             let page = match search(&query) {
@@ -130,18 +130,22 @@ impl Review {
                     continue;
                 }
             };
-            for entry in page.entries.iter().filter(|it| it.outcome == AuditOutcome::Applied) {
+            for entry in &page.entries {
+                self.doubts.read(entry);
+                if entry.outcome != AuditOutcome::Applied {
+                    continue;
+                }
                 let is_first =
                     self.source == Position::ZERO || entry.position <= self.source.next();
                 match entry.administration {
-                    Some(Administration::Restore {}) if is_first => return Ok(self.finish()),
-                    Some(Administration::Release {}) => return Ok(self.finish()),
+                    Some(Administration::Restore {}) if is_first => return Ok(self.findings()),
+                    Some(Administration::Release {}) => return Ok(self.findings()),
                     _ => self.read(entry),
                 }
             }
             query.after = page.next;
             if page.next.is_none() {
-                return Ok(self.finish());
+                return Ok(self.findings());
             }
         }
     }
@@ -208,6 +212,10 @@ impl Review {
                 self.lifted.push(change.clone());
             }
         }
+    }
+
+    fn findings(mut self) -> Findings {
+        Findings { doubts: std::mem::take(&mut self.doubts), lifted: self.finish() }
     }
 
     fn finish(mut self) -> Vec<Change> {

@@ -3,18 +3,23 @@
 //! The result is another backup. So the new cluster never holds the older state, and no cache can
 //! answer from it.
 
+mod undoing;
+
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use inforce_api::{Administration, AuditEntry, Change};
-use inforce_audit::{InForceStamp, SharedTrail, TrailWriter};
+use inforce_api::{Administration, AuditEntry, AuditOutcome, Change, Name};
+use inforce_audit::{Event, EventKind, InForceStamp, SharedTrail, TrailWriter};
 use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
 use inforce_protocol::{FoundingRecord, LogPrefix, NodeAddress, Origin, Position};
 use inforce_rights::{Act, Actor};
 use inforce_state::command::Command;
-use inforce_state::{Consequences, FoundingKind, Source, State};
+use inforce_state::{Consequences, FoundingKind, Mishap, Source, State, Undo};
 
+pub use self::undoing::{Affected, Original};
+use crate::lifted::Owed;
 use crate::{Plan, is_providers};
 
 /// About 50 MB. More than this are moved to temporary files.
@@ -29,10 +34,24 @@ pub struct Replay {
     /// The last entry's. A restored cluster must begin in a higher one (D2).
     term: u64,
     omitting: Option<Omitting>,
+    course: Course,
+}
+
+/// How entries are applied.
+enum Course {
+    Plain,
+    /// The same, for the sake of an undo.
+    Noting(Undo),
+    Undoing(Arc<Original>, Vec<(Position, Mishap)>),
 }
 
 /// What a held cluster must know of the entries that its restore has left out.
-pub struct Omission(inforce_scim::Omission);
+pub struct Omission {
+    directory: inforce_scim::Omission,
+    /// The names that people have had and given up there.
+    former_names: Vec<Name>,
+    owed: Owed,
+}
 
 /// What has been noted of the entries that a restore leaves out.
 struct Omitting {
@@ -56,7 +75,32 @@ impl Replay {
             segments: segments.to_owned(),
             term: backup.term(),
             omitting: None,
+            course: Course::Plain,
         })
+    }
+
+    /// Notes from now on what it takes to undo the requests at these positions.
+    pub fn prepare_undo(&mut self, mistakes: impl IntoIterator<Item = Position>) {
+        self.course = Course::Noting(Undo::of(mistakes));
+    }
+
+    /// What has been [noted](Self::prepare_undo). It needs this replay's audit segments.
+    pub fn into_original(self) -> io::Result<Original> {
+        self.flush()?;
+        let Course::Noting(undo) = self.course else { panic!("no undo was prepared") };
+        let trail = self.trail.latest().unhurried();
+        Ok(Original { undo, trail, directory: self.state.directory })
+    }
+
+    /// Leaves out the mistakes of `original`, which must be shown the same entries as this.
+    pub fn undo(&mut self, original: Arc<Original>) {
+        self.course = Course::Undoing(original, Vec::new());
+    }
+
+    /// The requests so far that [the undo](Self::undo) may have changed beyond what was meant.
+    pub fn affected(&self) -> io::Result<Vec<Affected>> {
+        let Course::Undoing(original, mishaps) = &self.course else { return Ok(Vec::new()) };
+        original.affected(mishaps, &self.state.directory)
     }
 
     /// How far it has got, and in which log.
@@ -112,12 +156,22 @@ impl Replay {
         self.state.directory.has_provider()
     }
 
-    /// Applies the entry at the next position, exactly as the nodes did. Only after
-    /// [lost entries](Self::pass_lost) can that fail to repeat its request, and then it returns false.
+    /// Applies the entry at the next position, as the nodes did unless it is [undoing](Self::undo).
+    /// It returns false if [lost entries](Self::pass_lost) have kept it from repeating its request.
     pub fn apply(&mut self, entry: &Committed) -> io::Result<bool> {
         let mut consequences = Consequences::default();
-        let reply = self.state.apply(entry, &mut consequences)?;
-        let is_repeated = !self.state.has_dropped(entry, &reply, &consequences.news);
+        let mut is_repeated = true;
+        match &mut self.course {
+            Course::Plain => {
+                let reply = self.state.apply(entry, &mut consequences)?;
+                is_repeated = !self.state.has_dropped(entry, &reply, &consequences.news);
+            }
+            Course::Noting(undo) => self.state.apply_noting(entry, &mut consequences, undo)?,
+            Course::Undoing(original, mishaps) => {
+                let mishap = self.state.apply_undoing(entry, &mut consequences, &original.undo)?;
+                mishaps.extend(mishap.map(|it| (entry.position, it)));
+            }
+        }
         self.trail_writer.record(consequences.news, entry.position);
         self.term = entry.term;
         if let Some(Omitting { directory, additions, .. }) = &mut self.omitting {
@@ -133,6 +187,7 @@ impl Replay {
     /// See [`State::pass_lost`]. Only what is [left out](Self::begin_omitting) may lack entries.
     pub fn pass_lost(&mut self, last: Position) -> io::Result<()> {
         assert!(self.omitting.is_some(), "a state that lacks entries must not be restored");
+        self.course = Course::Plain;
         self.state.pass_lost(last, self.term)
     }
 
@@ -159,23 +214,28 @@ impl Replay {
         let Omitting { after: mut position, directory, mut additions } =
             self.omitting.take().expect("it has begun omitting");
         let trail = self.trail.latest();
+        let mut owed = Owed::default();
         while position < trail.position() {
             let (entries, next) = trail.follow(position).map_err(io::Error::other)?;
             for mut entry in entries {
                 if let Some(more) = additions.remove(&entry.position) {
                     add_to_providers(&mut entry, more);
                 }
+                owed.follow(&entry);
                 show(entry)?;
             }
             position = next;
         }
-        Ok(Omission(directory))
+        let mut former_names = directory.former_names();
+        former_names.retain(|it| self.state.ledger.is_person(it));
+        Ok(Omission { directory, former_names, owed })
     }
 
     /// Appends the entry that records the restore and begins the hold (H2), and makes the backup
     /// to found a cluster from, as a temporary file beside `path`. That cluster is to replace the
     /// backup's history, all that this had replaced, and `replaces`. It lacks no change that was
-    /// acknowledged before `complete_until`, in Unix milliseconds.
+    /// acknowledged before `complete_until`, in Unix milliseconds. Its release waits for root
+    /// to accept any `doubts`.
     pub fn finish(
         mut self,
         path: &Path,
@@ -183,11 +243,19 @@ impl Replay {
         replaces: Vec<Origin>,
         complete_until: u64,
         omission: Option<Omission>,
+        doubts: &[String],
     ) -> io::Result<(Backup, Plan)> {
         let position = self.unsettled_source().map_or(self.history().position(), |it| it.position);
-        if let Some(Omission(omission)) = omission {
-            self.state.directory.leave_out(omission, &self.state.ledger);
+        self.course = Course::Plain;
+        let mut former_names = Vec::new();
+        let mut owed = Owed::default();
+        if let Some(omission) = omission {
+            self.state.directory.leave_out(omission.directory, &self.state.ledger);
+            former_names = omission.former_names;
+            owed = omission.owed;
         }
+        // Questions about the past go by the dates of the notes, which change no fact.
+        let noted_ms = self.last_stamp_ms().max(complete_until);
         let source = Source { position, unix_ms: complete_until, nodes: self.old_nodes() };
         self.state.source = Some(source.into());
         self.state.found(kind, replaces);
@@ -195,15 +263,39 @@ impl Replay {
         let act = Act::new(Actor::root(), action, None);
         let command = Some(Command::Act(Box::new(act), InForceStamp::default(), None).encode());
         let stamp = Stamp { run_id: 0, unix_ms: WallClock::local_ms(), lead_ms: 0, steady_ms: 0 };
-        let position = self.history().position().next();
-        let last = Committed { position, term: self.term, body: Body::Proposed { stamp, command } };
-        self.apply(&last)?;
+        self.apply(&self.next(Body::Proposed { stamp, command }))?;
+        self.state.add_former_names(former_names, self.term)?;
+        for note in owed.into_notes(doubts) {
+            self.record_unapplied(note, noted_ms)?;
+        }
+        let last = Committed { position: self.history().position(), ..self.next(Body::Blank) };
         let attachments = self.state.attachments();
         let state = self.state.snapshot(self.trail_writer.copy());
         let id = rand::random();
         let record = FoundingRecord::of(&self.state.head.restored(id, 0));
         let nodes = &self.state.head.membership.nodes;
         Ok((Backup::of(path, &last, nodes, attachments, state)?, Plan { id, kind, record }))
+    }
+
+    fn next(&self, body: Body) -> Committed {
+        Committed { position: self.history().position().next(), term: self.term, body }
+    }
+
+    /// Gives a position to a request that only the audit trail has.
+    fn record_unapplied(&mut self, kind: EventKind, unix_ms: u64) -> io::Result<()> {
+        let blank @ Committed { position, .. } = self.next(Body::Blank);
+        self.state.apply(&blank, &mut Consequences::default())?;
+        let event = Event {
+            position,
+            unix_ms,
+            doubt_ms: None,
+            in_force: InForceStamp::default(),
+            outcome: AuditOutcome::Rejected,
+            kind,
+            api_token: None,
+        };
+        self.trail_writer.record(vec![event.into()], position);
+        Ok(())
     }
 }
 

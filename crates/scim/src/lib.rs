@@ -22,7 +22,7 @@ mod view;
 
 pub use access::Staff;
 pub use directory::{
-    Amendment, Directory, LeftOut, MAX_UNLISTED, Mismatch, Naming, Omission, Provisioned, Resource,
+    Amendment, Directory, LeftOut, MAX_UNLISTED, Naming, Omission, Provisioned, Resource,
     is_repeated_apart,
 };
 pub use error::Error;

@@ -61,6 +61,7 @@ pub use self::repeats::KEYLESS;
 use self::repeats::Repeats;
 use self::shortfalls::Shortfalls;
 use self::stage::{Fork, Guards, Hindsight, Staging};
+pub use self::undo::{Mishap, Undo};
 
 /// Everything that the log determines. It is the same on every node at the same position.
 pub struct State {

@@ -97,6 +97,8 @@ calls! {
     set_ceiling(request: CeilingRequest) = post "/v1/ceiling" -> WriteReply;
     /// Lets servers answer again after a restore that held them.
     release() = post "/v1/release" -> WriteReply;
+    /// The same, although somebody may be back in who had been shut out.
+    release_despite_doubts() = post "/v1/release?accept_doubts=true" -> WriteReply;
     /// Says which history is the right one, when servers know of two.
     amend(request: AmendRequest) = post "/v1/amend" -> WriteReply;
 }

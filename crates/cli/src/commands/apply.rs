@@ -1,5 +1,7 @@
 //! `inforce apply`: a file of changes, each of whose requests applies at one position or not at all.
 
+pub(super) mod repeats;
+
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -8,21 +10,17 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, anyhow, ensure};
 use inforce_api::{MAX_CHANGES, Precondition, Reason, RequestId, Safeguard, WriteRequest};
 use inforce_files::{read_text, text_of};
+use inforce_node::{id_of_repeat, is_naming};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Deserializer;
 use serde_json::value::RawValue;
 
+use self::repeats::{Chain, End};
 use super::change::Guarded;
 use crate::failure::{BadInput, Unfinished};
 use crate::json_file;
 use crate::output::Output;
-
-/// The line that parts one request's changes from the next one's.
-pub(super) const END_OF_REQUEST: &str = r#"{"request":"end"}"#;
-
-/// The same after a request that a restore has left out.
-pub(super) const END_OF_REPEAT: &str = r#"{"request":"end","left_out":true}"#;
 
 /// Make all the changes in a file at once, or none of them
 ///
@@ -38,6 +36,10 @@ pub(super) const END_OF_REPEAT: &str = r#"{"request":"end","left_out":true}"#;
 pub(crate) struct Args {
     /// The changes, or - for standard input.
     file: PathBuf,
+    /// Repeat the identity provider's requests in a file from `restore` even after an edit. A rename
+    /// then still moves what you have deleted, and misses what you have added.
+    #[arg(long)]
+    allow_edits: bool,
     #[command(flatten)]
     write: Guarded,
 }
@@ -58,6 +60,8 @@ struct Draft<'a> {
     dry_run: bool,
     #[serde(borrow)]
     changes: Vec<&'a RawValue>,
+    #[serde(skip)]
+    end: End,
 }
 
 /// Just enough of an object to tell a request from a change.
@@ -67,25 +71,57 @@ struct Glance {
 }
 
 /// One request of a file.
-struct Part {
+struct Part<'a> {
     /// The byte of the file at which its first change starts.
     offset: usize,
     id: Option<RequestId>,
     request: WriteRequest,
+    lines: Vec<&'a RawValue>,
+    end: End,
 }
 
-pub(crate) async fn run(Args { file, write }: Args, output: Output) -> Result<ExitCode> {
+pub(crate) async fn run(
+    Args { file, allow_edits, write }: Args,
+    output: Output,
+) -> Result<ExitCode> {
     let name = || file.display().to_string();
     let text = read(&file).with_context(name).context(BadInput)?;
-    let parts = parts(&text).with_context(name).context(BadInput)?;
-    match <[Part; 1]>::try_from(parts) {
+    let mut parts = parts(&text).with_context(name).context(BadInput)?;
+    if let Some(offset) = key_repeats(&mut parts, &write).await?.filter(|_| !allow_edits) {
+        let why = anyhow!(
+            "nothing was sent. The request at line {} is the identity provider's, and is right only \
+             after all that `restore` wrote before it, but some of that is changed or has not been \
+             applied. It could bring back what you meant to undo. To undo a request, restore again \
+             with --without and its position",
+            line_of(&text[offset..], &text)
+        );
+        return Err(why.context(name()).context(BadInput));
+    }
+    match <[Part<'_>; 1]>::try_from(parts) {
         Ok([Part { id, request, .. }]) => write.or_id(id).send(request, output).await,
         Err(parts) => send_in_turn(parts, &text, write, output).await,
     }
 }
 
+/// Gives their keys to the requests that a restore has left out. Returns the offset of the first that is
+/// the provider's, and is not [intact](repeats).
+async fn key_repeats(parts: &mut [Part<'_>], write: &Guarded) -> Result<Option<usize>> {
+    let Some(first) = parts.iter().find(|it| it.end.is_repeat()) else { return Ok(None) };
+    let mut chain = Chain::before(&first.end, &write.connection().client()?).await?;
+    let mut first_unsafe = None;
+    for part in parts.iter_mut().filter(|it| it.end.is_repeat()) {
+        let key = chain.key_for(&part.end, part.lines.iter().map(|it| it.get()));
+        if key.is_none() && (part.end.is_providers() || part.request.changes.iter().any(is_naming))
+        {
+            first_unsafe.get_or_insert(part.offset);
+        }
+        part.id = Some(key.unwrap_or_else(id_of_repeat));
+    }
+    Ok(first_unsafe)
+}
+
 async fn send_in_turn(
-    parts: Vec<Part>,
+    parts: Vec<Part<'_>>,
     text: &str,
     mut write: Guarded,
     output: Output,
@@ -95,7 +131,7 @@ async fn send_in_turn(
         return Err(why.context(BadInput));
     }
     let mut exit = ExitCode::SUCCESS;
-    for Part { offset, id, request } in parts {
+    for Part { offset, id, request, .. } in parts {
         write.set_id(id);
         let code = write.send(request, output).await.with_context(|| {
             let line = line_of(&text[offset..], text);
@@ -115,18 +151,18 @@ fn read(file: &Path) -> Result<String> {
     Ok(if file == "-" { text_of(io::stdin()) } else { read_text(file) }?)
 }
 
-fn parts(text: &str) -> Result<Vec<Part>> {
+fn parts(text: &str) -> Result<Vec<Part<'_>>> {
     parse(text)?.into_iter().map(|draft| part(draft, text)).collect()
 }
 
-fn part(draft: Draft<'_>, text: &str) -> Result<Part> {
-    let Draft { id, reason, preconditions, refuse, waive, dry_run, changes } = draft;
+fn part<'a>(draft: Draft<'a>, text: &str) -> Result<Part<'a>> {
+    let Draft { id, reason, preconditions, refuse, waive, dry_run, changes, end } = draft;
     ensure!(changes.len() <= MAX_CHANGES, "a request holds at most {MAX_CHANGES} changes");
     let offset = changes.first().map_or(0, |it| offset_of(it.get(), text));
     let change = |json: &&RawValue| json_file::change(json.get(), || line_of(json.get(), text));
     let plain = WriteRequest::new(changes.iter().map(change).collect::<Result<Vec<_>>>()?);
     let request = WriteRequest { reason, preconditions, refuse, waive, dry_run, ..plain };
-    Ok(Part { offset, id, request })
+    Ok(Part { offset, id, request, lines: changes, end })
 }
 
 fn parse(text: &str) -> Result<Vec<Draft<'_>>> {
@@ -138,12 +174,11 @@ fn parse(text: &str) -> Result<Vec<Draft<'_>>> {
     if serde_json::from_str(first.get()).is_ok_and(|it: Glance| it.changes.is_some()) {
         return Ok(vec![serde_json::from_str(text)?]);
     }
-    let is_end = |it: &&RawValue| [END_OF_REQUEST, END_OF_REPEAT].contains(&it.get());
+    let is_end = |it: &&RawValue| End::of(it.get()).is_some();
     let drafts = changes.split_inclusive(is_end).map(|lines| {
         let mut changes = lines.to_vec();
-        let end = changes.pop_if(|it| is_end(it));
-        let id = end.filter(|it| it.get() == END_OF_REPEAT).map(|_| inforce_node::id_of_repeat());
-        Draft { id, changes, ..Draft::default() }
+        let end = changes.pop_if(|it| is_end(it)).and_then(|it| End::of(it.get()));
+        Draft { changes, end: end.unwrap_or_default(), ..Draft::default() }
     });
     Ok(drafts.filter(|it| !it.changes.is_empty()).collect())
 }

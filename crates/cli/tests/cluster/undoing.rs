@@ -1,5 +1,8 @@
 //! The requests that a restore leaves out come back one by one, as they were made.
 
+mod releasing;
+mod without;
+
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -243,85 +246,12 @@ async fn a_deletion_is_listed_if_damage_may_have_hit_the_rename_of_its_user() {
         (it["first"].as_u64()..=it["last"].as_u64()).contains(&Some(deletion.0))
     };
     assert!(restored["left_out_missing"].as_array().unwrap().iter().any(lists_it), "{restored}");
-}
+    assert!(restored["doubts"][0].as_str().unwrap().starts_with("ana loses access"), "{restored}");
 
-/// Makes the `mistake`, has the provider rename Ana, Bo and their group, and follows the runbook's undo.
-/// Returns the cluster, and how often `apply` has stopped.
-async fn undo_before_renames(mistake: &[serde_json::Value]) -> (Cluster, usize) {
-    let cluster = Cluster::start(0).await;
-    let ana = cluster.provide_at("Users", json!({"userName": "ana"})).await;
-    let bo = cluster.provide_at("Users", json!({"userName": "bo"})).await;
-    let [of_ana, of_bo] = [&ana, &bo].map(|it| json!({"value": it.strip_prefix("Users/")}));
-    let group =
-        cluster.provide_at("Groups", json!({"displayName": "staff", "members": [of_bo]})).await;
-    cluster.write(["bo", "group/staff"].map(|it| reader(it).grant())).await;
-    let users = json!({"directly_related_user_types": [{"type": "user"}]});
-    let owned = |kind| json!({"type": kind, "relations": {"owner": {"this": {}}}, "metadata": {"relations": {"owner": users}}});
-    let types = json!([{"type": "user"}, owned("doc"), owned("group")]);
-    let model = json!({"op": "write_model", "store": "docs", "definition": {"schema_version": "1.1", "type_definitions": types}});
-    cluster.run_all(&["store create docs"]).await;
-    cluster.inforce("apply -").feed(&model.to_string()).await.succeeded();
-    cluster.inforce("apply -").feed(&owner("bo", "doc:kept").to_string()).await.succeeded();
-    let archiver = cluster.archiver().await;
-    let chosen = Timestamp::now();
-    tokio::time::sleep(Duration::from_millis(20)).await;
-    let mistake: Vec<inforce_api::Change> =
-        serde_json::from_str(&json!(mistake).to_string()).unwrap();
-    cluster.write(mistake.clone()).await;
-    cluster.provide_at(&ana, json!({"userName": "ana.berg"})).await;
-    cluster.provide_at(&bo, json!({"userName": "bo.berg", "active": false})).await;
-    cluster.provide_at(&group, json!({"displayName": "crew", "members": [of_ana, of_bo]})).await;
-    cluster.wait_for_archive().await;
-    archiver.kill();
-
-    let flags = format!("--replay --until {chosen} --left-out later.jsonl");
-    cluster.restore_from(0, &flags).await.succeeded();
     cluster.wait_for_node(0).await.unwrap();
-    let file = std::fs::read_to_string(cluster.dir().join("later.jsonl")).unwrap();
-    let mistaken = serde_json::to_string(&mistake[0]).unwrap();
-    let apply = || cluster.inforce("apply - --allow-unknown --lift-lockout");
-    let mut stops = 0;
-    for request in file.split_inclusive("\"left_out\":true}\n").filter(|it| !it.contains(&mistaken))
-    {
-        let mut ran = apply().feed(request).await;
-        if ran.code == Some(1) {
-            stops += 1;
-            let (surplus, lacking) =
-                ran.stderr.split_once("Add these").unwrap_or((&ran.stderr, ""));
-            let mut lines = Vec::from_iter(request.lines().filter(|it| !surplus.contains(it)));
-            let at = lines.iter().position(|it| it.contains("revoke_all")).unwrap();
-            lines.splice(at..at, lacking.lines().filter(|it| it.starts_with('{')));
-            ran = apply().feed(&lines.join("\n")).await;
-        }
-        assert!(matches!(ran.code, Some(0 | 3)), "{}", ran.stderr);
-    }
-    cluster.run_all(&["release"]).await;
-    (cluster, stops)
-}
-
-fn owner(user: &str, object: &str) -> serde_json::Value {
-    json!({"op": "write_tuple", "store": "docs", "user": format!("user:{user}"), "relation": "owner", "object": object})
-}
-
-#[tokio::test]
-async fn a_repeated_rename_moves_what_its_old_name_holds_without_the_mistake() {
-    let mut deletion = owner("bo", "doc:kept");
-    deletion["op"] = "delete_tuple".into();
-    let grants = [reader("ana").grant(), reader("bo").revoke()].map(|it| json!(it));
-    let (cluster, stops) =
-        undo_before_renames(&[grants, [owner("ana", "doc:wrong"), deletion]].concat()).await;
-    assert_eq!(cluster.export().await, ["bo.berg,read,ward/4", "group/crew,read,ward/4"]);
-    let tuples = cluster.inforce("export --store docs").run().await.stdout;
-    assert!(tuples.contains("user:bo.berg") && !tuples.contains("doc:wrong"), "{tuples}");
-    assert_eq!(stops, 2, "the group's rename needs no mending");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the mistake is back")]
-async fn known_issue_a_repeated_rename_keeps_a_mistaken_tuple_on_a_group() {
-    let (cluster, _) = undo_before_renames(&[owner("ana", "group:wrong")]).await;
-    let tuples = cluster.inforce("export --store docs").run().await.stdout;
-    assert!(!tuples.contains("group:wrong"), "the mistake is back");
+    cluster.inforce("apply later.jsonl --allow-unknown").run().await.ended(3, "reached nobody");
+    cluster.inforce("release").run().await.ended(1, "ana loses access");
+    cluster.run_all(&["release --accept-doubts"]).await;
 }
 
 #[tokio::test]

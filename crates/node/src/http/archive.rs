@@ -6,7 +6,8 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{
-    Administration, AmendRequest, LogQuery, Problem, ProblemKind, SealRequest, WriteReply,
+    Administration, AmendRequest, LogQuery, Problem, ProblemKind, Reason, ReleaseQuery,
+    SealRequest, WriteReply,
 };
 use inforce_archive::Batch;
 use inforce_http::{Charge, Failures, Query};
@@ -18,7 +19,7 @@ use tokio::time::timeout;
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::{Api, Shared};
-use crate::lifted::{Review, admit_release};
+use crate::lifted::{Findings, Review, admit_release};
 use crate::shared_state::with_state;
 
 /// An idle log gets a barrier this often. So the age of an archive's last entry is its lag, and a
@@ -109,25 +110,32 @@ pub(super) async fn seal(
 /// Let servers answer again, after a restore that held them
 ///
 /// Needs the root token. It is refused while a later change has undone a lock-out of the hold.
+/// Without `accept_doubts`, it is also refused while somebody may be back in who had been shut out.
 #[utoipa::path(
     post,
     path = "/v1/release",
+    params(ReleaseQuery),
     responses((status = OK, description = "In force.", body = WriteReply), Failures)
 )]
 pub(super) async fn release(
     State(api): Shared,
     caller: Caller,
+    Query(ReleaseQuery { accept_doubts }): Query<ReleaseQuery>,
 ) -> Result<Json<WriteReply>, Problem> {
     admit_root(&api, &caller).await?;
     // Only root can undo a lock-out between this look and the release.
     let position = api.read(&caller).await?.position();
     if api.node.reader.rights.get().mode.held {
         let review = with_state(api.node.reader.state.clone(), Review::of).await;
-        admit_release(
-            &api.consult(position, |trail| review.lifted_lockouts(|it| trail.search(it))).await?,
-        )?;
+        let Findings { lifted, doubts } =
+            api.consult(position, |trail| review.lifted_lockouts(|it| trail.search(it))).await?;
+        admit_release(&lifted)?;
+        if !accept_doubts {
+            with_state(api.node.reader.state.clone(), |it| doubts.admit_release(it)).await?;
+        }
     }
-    api.act(Act::new(caller.0, Administration::Release {}, None)).await.map(Json)
+    let reason = Reason::new("doubts are accepted").ok().filter(|_| accept_doubts);
+    api.act(Act::new(caller.0, Administration::Release {}, reason)).await.map(Json)
 }
 
 /// Say which history is the right one, when servers know of two

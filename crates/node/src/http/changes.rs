@@ -1,6 +1,5 @@
 //! `POST /v1/changes`: makes changes, and replies once they are in force.
 
-mod renames;
 mod sessions;
 
 use std::time::{Duration, Instant};
@@ -75,7 +74,6 @@ pub(super) async fn write(
 pub(super) struct Draft {
     proposal: Proposal,
     model: Option<Box<Change>>,
-    repeated_rename: Option<Vec<Change>>,
 }
 
 /// A large request, which is parsed and encoded without the node's raised priority. That would take
@@ -126,9 +124,6 @@ impl Api {
         if let Some(model) = draft.model {
             Box::pin(self.vet_model(caller, *model)).await?;
         }
-        if let Some(changes) = draft.repeated_rename {
-            Box::pin(self.vet_rename(caller, changes)).await?;
-        }
         Ok(draft.proposal)
     }
 
@@ -158,7 +153,7 @@ impl Api {
                 _ => None,
             };
             let proposal = Proposal::write(&writer, &actor, request, first_sent);
-            Ok(Draft { proposal, model, repeated_rename: renames::repeated_in(request) })
+            Ok(Draft { proposal, model })
         })
     }
 

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use inforce_api::{Change, DEACTIVATED, Name, Timestamp, TypedId};
+use inforce_api::{DEACTIVATED, Name, TypedId};
 use inforce_ledger::{Ledger, Op};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::omission::Named;
-use super::{Aspect, Directory, Mismatch, Naming, Omission, Provisioned, Record, active_text};
+use super::{Aspect, Directory, Naming, Omission, Provisioned, Record, active_text};
 use crate::access::{Access, Staff};
 use crate::{Error, Id, Kind, Operation};
 
@@ -96,25 +96,6 @@ impl Directory {
         };
         (self.subject(id).is_none_or(is_vacated) && later.may_have(id.kind, &name, ledger))
             .then(|| (id, later.clone(), name))
-    }
-
-    /// How root's `changes`, if they repeat a rename, differ from those that it needs `now`.
-    pub fn mismatch_of_rename(
-        &self,
-        changes: &[Change],
-        ledger: &Ledger,
-        staff: Staff<'_>,
-        now: Timestamp,
-    ) -> Option<Mismatch> {
-        let (id, later, new) =
-            self.naming_in(&Vec::from_iter(changes.iter().map(Op::from)), ledger)?;
-        let names = [self.subject(id).filter(|it| **it != new)?, &new];
-        let mut renamed = self.clone();
-        renamed.take(id);
-        renamed.insert(id, later.record_called(id.kind, new.clone()));
-        let mut access = Access::new(ledger, staff, true);
-        renamed.rename(id.kind, names, false, &mut access).ok()?;
-        Mismatch::between(names, changes, &access.finish(), now)
     }
 
     /// Creates or renames a resource, if root's `changes` repeat the request that did so. Whoever has

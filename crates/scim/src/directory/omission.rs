@@ -1,8 +1,8 @@
 //! What the provider did to the directory in the part of the log that a restore leaves out.
 //!
 //! Root repeats only changes to access, and those do not show who was created, renamed or taken off a
-//! group's list. So each such request gets a [`Naming`] among its changes. The operator keeps or
-//! deletes that line like any other, and the held cluster's directory follows those that are repeated.
+//! group's list. So each such request gets a [`Naming`] among its changes. The held
+//! cluster's directory follows those that are repeated.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use inforce_ledger::Op;
 
 use super::amendments::{map_changes, set_changes};
 use super::{Directory, Record};
-use crate::Id;
+use crate::{Id, Kind};
 
 /// An id follows. Such a group has no members, so leaving it changes no access.
 const LEFT_OUT: &str = "scim/left-out/";
@@ -39,6 +39,24 @@ impl<'a> Naming<'a> {
     }
 }
 
+/// Whether root repeats this change of a provider's request in a second request. Only the provider may
+/// change memberships and their tombstones in one.
+pub fn is_repeated_apart(change: &Change) -> bool {
+    matches!(change, Change::WriteTuple { object, .. } | Change::DeleteTuple { object, .. }
+        if object.starts_with("group:"))
+}
+
+impl Directory {
+    /// The name `before` and the name now of each user and group that has another.
+    pub fn renames_since(&self, before: &Self) -> Vec<[Name; 2]> {
+        let both = before.records.iter().zip(&self.records);
+        let changed = both.flat_map(|(old, new)| map_changes(old, new));
+        let names =
+            changed.filter_map(|(id, it)| Some([before.subject(id)?.clone(), it?.subject.clone()]));
+        names.filter(|[old, new]| old != new).collect()
+    }
+}
+
 /// Follows a directory through the entries that are left out.
 pub struct Omission {
     pub(super) end: Directory,
@@ -56,6 +74,13 @@ impl Omission {
     /// Begins at the directory that is restored.
     pub fn after(restored: &Directory) -> Self {
         Self { end: restored.clone(), named: BTreeMap::new() }
+    }
+
+    /// The names that users were given, and that none has at the end.
+    pub fn former_names(&self) -> Vec<Name> {
+        let of_users = self.named.iter().filter(|it| it.0.kind == Kind::User);
+        let names = of_users.flat_map(|it| &it.1.names);
+        names.filter(|it| self.end.named(Kind::User, it).next().is_none()).cloned().collect()
     }
 
     /// Takes note of the directory after the next entry. If that is a provider's request, its changes

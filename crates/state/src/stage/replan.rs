@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 use super::{Judgement, StageCommand, Step, Verdict};
 use crate::command::{Command, Provision, Write};
 use crate::execute::unreadable;
+use crate::provision::{Answer, encode_answer};
 use crate::shortfalls::Attempt;
 use crate::{At, Consequences, State};
 
@@ -33,6 +34,13 @@ pub(crate) struct Hindsight {
     declined: HashMap<Position, Bytes>,
     /// The command of the entry that is about to be skipped.
     pub(crate) skipped: Bytes,
+}
+
+impl Hindsight {
+    /// For an attempt that is known to have decided its request, and may have been `declined`.
+    pub(crate) fn knowing(declined: Option<(Position, Bytes)>) -> Self {
+        Self { declined: declined.into_iter().collect(), ..Self::default() }
+    }
 }
 
 /// What an entry's success would have ended.
@@ -343,8 +351,13 @@ impl State {
             return self.execute(at, &entry, None, consequences);
         };
         let request = Request::decode(rest).map_err(|it| unreadable(at.position, it))?;
-        self.provide_anew(at, &provision, request, directory, *outcome, consequences)?;
-        Ok(answer.clone())
+        // Its sender may have lost the right between its plan and its commit.
+        let (outcome, answer) = match self.declined::<Answer>(at) {
+            Some(Err(refusal)) => (refusal.outcome(), encode_answer(&Err(refusal))),
+            _ => (*outcome, answer.clone()),
+        };
+        self.provide_anew(at, &provision, request, directory, outcome, consequences)?;
+        Ok(answer)
     }
 
     /// A rename also moves the tuples that only an older model admits, which a check may pin.

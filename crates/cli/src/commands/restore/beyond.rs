@@ -21,12 +21,15 @@ const LOOK_AHEAD_BYTES: usize = 64 << 20;
 /// Consecutive positions whose changes the file lacks.
 #[derive(Serialize)]
 pub(super) struct Missing {
-    first: Position,
+    pub(super) first: Position,
     last: Position,
     /// They were made between these times.
     since: Timestamp,
     until: Option<Timestamp>,
     why: String,
+    /// Whether its request could be read, and was turned down for want of what is lost.
+    #[serde(skip)]
+    pub(super) is_dropped: bool,
 }
 
 /// The entries that have been read, and not yet applied.
@@ -38,7 +41,7 @@ struct Ahead {
 
 impl fmt::Display for Missing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { first, last, since, until, why } = self;
+        let Self { first, last, since, until, why, .. } = self;
         write!(f, "positions {first} to {last}, from {since:.3}")?;
         until.iter().try_for_each(|it| write!(f, " to {it:.3}"))?;
         write!(f, ": {why}")
@@ -64,7 +67,10 @@ pub(super) fn read_on(
             for entry in ahead.take_all_but(if end.is_some() { 0 } else { LOOK_AHEAD_BYTES }) {
                 if !state.apply(&entry)? {
                     let why = "its request depends on what is lost before it".to_owned();
-                    missing.push(reach.missing_upto(entry.position, why));
+                    missing.push(Missing {
+                        is_dropped: true,
+                        ..reach.missing_upto(entry.position, why)
+                    });
                 }
                 let open = missing.iter_mut().rev().take_while(|it| it.until.is_none());
                 open.for_each(|it| it.until = entry.unix_ms().map(time));
@@ -90,11 +96,19 @@ impl Reach {
             since: lost.until.unwrap_or(lost.since),
             until: Some(self.time),
             why: why.to_owned(),
+            is_dropped: false,
         })
     }
 
     fn missing_upto(&self, last: Position, why: String) -> Missing {
-        Missing { first: self.position.next(), last, since: self.time, until: None, why }
+        Missing {
+            first: self.position.next(),
+            last,
+            since: self.time,
+            until: None,
+            why,
+            is_dropped: false,
+        }
     }
 }
 

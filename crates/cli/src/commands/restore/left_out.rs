@@ -1,21 +1,22 @@
 //! `--left-out`: what the archive holds after `--until` or after damage, and how much of that could be read.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, IntoInnerError, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use inforce_api::{AuditEntry, Change, Timestamp};
+use inforce_api::{Administration, AuditEntry, Change, DEACTIVATED, Name, Timestamp};
 use inforce_archive::End;
 use inforce_files::AtomicFile;
-use inforce_node::{Omission, Replay};
+use inforce_node::{Affected, Omission, Replay};
 
 use super::beyond::{Missing, read_on};
 use super::replay::{Archive, Reach};
-use crate::commands::apply::{END_OF_REPEAT, END_OF_REQUEST};
+use crate::commands::apply::repeats::{self, Sealer};
 use crate::commands::audit::show::describe;
 
 /// The missing stretches that are spelt out. `--json` has them all.
-const SHOWN: usize = 100;
+pub(super) const SHOWN: usize = 100;
 
 /// A file of the changes that a restore leaves out, and what that file lacks.
 pub(super) struct LeftOut {
@@ -27,6 +28,10 @@ pub(super) struct LeftOut {
     /// The requests that `apply` cannot repeat, which concern administrators and certificates, or
     /// are too large for the audit trail to list.
     pub(super) others: Vec<AuditEntry>,
+    /// Who loses something after the first loss, if the identity provider may have renamed them in it.
+    removed: BTreeSet<Name>,
+    /// By an undo, whether they are restored or left out.
+    pub(super) affected: Vec<Affected>,
 }
 
 impl LeftOut {
@@ -42,29 +47,46 @@ impl LeftOut {
         let mut reader = archive.after(&state)?;
         reach.apply(&mut state, &mut reader, until)?;
         state.begin_omitting();
+        let mut sealer = Sealer::after(reach.position);
         let end = reach.apply(&mut state, &mut reader, None)?.expect("no time has stopped it");
+        let affected = state.affected()?;
         let mut missing: Vec<Missing> = Vec::new();
         reach.gap = match read_on(&mut state, &mut reach, &mut reader, end, &mut missing) {
             Ok(End::Reached) => None,
             Ok(end) => Some(end.to_string()),
             Err(error) => Some(format!("{error:#}")),
         };
-        if state.has_provider() {
+        let first_loss = missing.first().map(|it| it.first).filter(|_| state.has_provider());
+        if first_loss.is_some() {
             missing.extend(missing.first().and_then(|it| reach.in_doubt_after(it)));
         }
 
         let mut out = BufWriter::new(AtomicFile::create(file)?);
         let mut others = Vec::new();
+        let mut removed = BTreeSet::new();
         let is_held = state.is_held();
         let omission = state.show_omitted(|entry| {
             // The release must go on demanding the lock-outs of a hold that has not ended.
             let is_holds_own = is_held && !inforce_node::is_repeat(&entry);
-            let end = if is_holds_own { END_OF_REQUEST } else { END_OF_REPEAT };
-            others.extend(write_changes(entry, end, &mut out)?);
+            if first_loss.is_some_and(|it| it < entry.position) {
+                removed.extend(entry.changes.iter().flat_map(names_in_removal).cloned());
+            }
+            others.extend(write_changes(entry, (!is_holds_own).then_some(&mut sealer), &mut out)?);
             Ok(())
         })?;
         out.into_inner().map_err(IntoInnerError::into_error)?.commit()?;
-        Ok((Self { file: file.to_owned(), reach, missing, others }, omission))
+        Ok((Self { file: file.to_owned(), reach, missing, others, removed, affected }, omission))
+    }
+
+    /// Who may stay in although the whole file is applied.
+    pub(super) fn doubts(&self) -> impl Iterator<Item = String> {
+        let dropped = self.missing.iter().filter(|it| it.is_dropped).map(Missing::to_string);
+        dropped.chain(self.removed.iter().map(|name| {
+            format!(
+                "{name} loses access after what is lost. If the identity provider's log shows a \
+                 rename in the lost time, repeat that loss under both names"
+            )
+        }))
     }
 
     pub(super) fn describe(&self) -> Vec<String> {
@@ -95,10 +117,27 @@ impl LeftOut {
     }
 }
 
-/// Writes the changes of `entry` with the line that is their `end`, and gives it back if those do not repeat it.
+/// The subjects that `change` names, if it takes something away.
+fn names_in_removal(change: &Change) -> Vec<&Name> {
+    let mut names = match change {
+        Change::Leave { group, .. } if group.as_str() == DEACTIVATED => Vec::new(),
+        _ if inforce_node::is_naming(change) => Vec::new(),
+        Change::Join { subject, group } if group.as_str() == DEACTIVATED => vec![subject],
+        Change::Revoke { subject, .. }
+        | Change::RevokeAll { subject }
+        | Change::Suspend { subject } => vec![subject],
+        Change::Leave { subject, group } => vec![subject, group],
+        Change::DeleteTuple { user, .. } => vec![user],
+        _ => Vec::new(),
+    };
+    names.retain(|it| !it.starts_with("scim/"));
+    names
+}
+
+/// Writes the changes of `entry`, as a repeat if there is a `sealer`. Gives it back if those do not repeat it.
 fn write_changes(
     entry: AuditEntry,
-    end: &str,
+    mut sealer: Option<&mut Sealer>,
     out: &mut impl Write,
 ) -> io::Result<Option<AuditEntry>> {
     // No server answers between the two parts, since the cluster is held.
@@ -106,13 +145,14 @@ fn write_changes(
     let comes_last = |it: &&Change| is_providers && inforce_node::is_repeated_apart(it);
     let (last, first): (Vec<_>, Vec<_>) = entry.changes.iter().partition(comes_last);
     for request in [first, last].iter().filter(|it| !it.is_empty()) {
-        for change in request {
-            writeln!(out, "{}", serde_json::to_string(change)?)?;
-        }
+        let lines = request.iter().map(serde_json::to_string).collect::<Result<Vec<_>, _>>()?;
+        lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;
+        let end: Option<repeats::End> = sealer.as_mut().map(|it| it.end(&entry, &lines));
         // Among the changes of another request, these could do something else, or be refused.
-        writeln!(out, "{end}")?;
+        writeln!(out, "{}", serde_json::to_string(&end.unwrap_or_default())?)?;
     }
-    let is_repeated = entry.administration.is_none() && entry.changes.len() == entry.change_count;
+    let is_repeated = matches!(entry.administration, None | Some(Administration::Skip { .. }))
+        && entry.changes.len() == entry.change_count;
     Ok((!is_repeated).then_some(entry))
 }
 
@@ -137,8 +177,7 @@ mod tests {
             let entry = json!({"position": 7, "time": "2030-01-01T00:00:00Z", "actor": "a", "reason": reason,
                 "outcome": "applied", "changes": changes, "change_count": 3, "hash": ""});
             let mut file = Vec::new();
-            write_changes(serde_json::from_value(entry).unwrap(), END_OF_REPEAT, &mut file)
-                .unwrap();
+            write_changes(serde_json::from_value(entry).unwrap(), None, &mut file).unwrap();
             let lines =
                 serde_json::Deserializer::from_slice(&file).into_iter::<serde_json::Value>();
             let ops = lines.map(|it| it.unwrap()["op"].as_str().unwrap_or("end").to_owned());
@@ -156,8 +195,7 @@ mod tests {
                 "outcome": "applied", "changes": changes, "change_count": change_count, "hash": ""});
             let mut file = Vec::new();
             let named =
-                write_changes(serde_json::from_value(entry).unwrap(), END_OF_REPEAT, &mut file)
-                    .unwrap();
+                write_changes(serde_json::from_value(entry).unwrap(), None, &mut file).unwrap();
             assert_eq!((named.is_some(), file.is_empty()), (is_named, is_named));
         }
     }

@@ -51,14 +51,14 @@ impl Reach {
         Ok(Self { position: backup.position(), time: backup.time().try_into()?, gap })
     }
 
-    /// Replays `archive`, and judges whether anything may be missing after that. Returns whether damage
-    /// has kept it from later entries.
+    /// Replays `archive`, and judges whether anything may be missing after that. Returns why the
+    /// archive gave no more, unless `until` came first.
     pub(super) fn extend(
         &mut self,
         state: &mut Replay,
         archive: &Archive,
         until: Option<Timestamp>,
-    ) -> Result<bool> {
+    ) -> Result<Option<End>> {
         let end = self.apply(state, &mut archive.after(state)?, until)?;
         self.gap = match &end {
             None => Some("--until leaves out the rest of the archive".to_owned()),
@@ -66,7 +66,7 @@ impl Reach {
             Some(End::Reached) => Some("the archive ends there, with no seal".to_owned()),
             Some(end) => Some(end.to_string()),
         };
-        Ok(matches!(end, Some(End::Hole(..))))
+        Ok(end)
     }
 
     /// A rehearsal or a held cluster lacks all that its own source did, even if it is sealed.

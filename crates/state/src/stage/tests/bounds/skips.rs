@@ -3,6 +3,7 @@
 mod every_entry;
 mod outcomes;
 mod sweeps;
+mod undoing;
 
 use inforce_log::Skipped;
 

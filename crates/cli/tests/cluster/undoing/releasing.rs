@@ -1,0 +1,95 @@
+//! A release lets nobody back in whom the restore knows, or the hold shows, to have been shut out.
+
+use std::time::Duration;
+
+use inforce_api::Timestamp;
+use reqwest::Method;
+use serde_json::json;
+
+use crate::harness::{Cluster, reader};
+
+#[tokio::test]
+async fn no_release_passes_until_left_out_dismissals_and_lockouts_are_repeated() {
+    let cluster = Cluster::start(0).await;
+    let eve = cluster.appoint("eve", "--read").await;
+    cluster.appoint("max", "--read --change").await;
+    cluster.write(["ana", "bo"].map(|it| reader(it).grant())).await;
+    let archiver = cluster.archiver().await;
+    let chosen = Timestamp::now();
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    let owed = [
+        ("admin dismiss eve", "the dismissal of eve"),
+        ("admin appoint max --read", "took rights from max"),
+        ("suspend ana", "a lock-out of ana"),
+    ];
+    cluster.run_all(&owed.map(|it| it.0)).await;
+    // Neither leaves anything to repeat.
+    cluster
+        .run_all(&["suspend bo", "resume bo", "admin appoint zed --read", "admin dismiss zed"])
+        .await;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+
+    cluster.restore_from(0, &format!("--replay --until {chosen}")).await.succeeded();
+    cluster.wait_for_node(0).await.unwrap();
+    for (repeat, doubt) in owed {
+        cluster.inforce("release").run().await.ended(1, doubt);
+        cluster.run_all(&[repeat]).await;
+    }
+    cluster.run_all(&["release", "audit verify"]).await;
+    assert_eq!(cluster.status_for(&eve, Method::GET, "/v1/export").await, 401);
+}
+
+#[tokio::test]
+async fn no_release_passes_a_revocation_that_a_lost_rename_has_misdirected() {
+    let cluster = Cluster::start(0).await;
+    cluster.provide_at("Users", json!({"userName": "ana.ruiz"})).await;
+    cluster.write(["ana.ruiz", "bo", "cy"].map(|it| reader(it).grant())).await;
+    cluster.run_all(&["join bo staff", "backup monday.backup"]).await;
+    cluster.restore_from(0, "").await.succeeded();
+    cluster.wait_for_node(0).await.unwrap();
+
+    // These reach somebody, if only the first time.
+    let leave = serde_json::from_value(json!({"op": "leave", "subject": "bo", "group": "staff"}));
+    let offboard = inforce_api::Change::RevokeAll { subject: reader("cy").subject };
+    let removals = [reader("bo").revoke(), leave.unwrap(), offboard];
+    for _ in 0..2 {
+        cluster.write(removals.clone()).await;
+    }
+    cluster.write([reader("ana.berg").revoke()]).await;
+    let refused = cluster.inforce("release").run().await;
+    refused.ended(1, "ana.berg");
+    assert_eq!(refused.stderr.matches("has removed nothing").count(), 1, "{}", refused.stderr);
+    cluster.run_all(&["revoke ana.ruiz read ward/4", "release --accept-doubts"]).await;
+}
+
+#[tokio::test]
+async fn a_name_that_was_given_up_in_what_is_left_out_is_locked_out_in_any_case() {
+    let cluster = Cluster::start(0).await;
+    let ana = cluster.provide_at("Users", json!({"userName": "Ana"})).await;
+    let everybody = json!({"directly_related_user_types": [{"type": "user", "wildcard": {}}]});
+    let doc = json!({"type": "doc", "relations": {"viewer": {"this": {}}}, "metadata": {"relations": {"viewer": everybody}}});
+    let model = json!({"op": "write_model", "store": "docs", "definition": {"schema_version": "1.1", "type_definitions": [{"type": "user"}, doc]}});
+    cluster.run_all(&["store create docs"]).await;
+    cluster.inforce("apply -").feed(&model.to_string()).await.succeeded();
+    cluster.run_all(&["grant user:* viewer doc:1 --store docs"]).await;
+    let archiver = cluster.archiver().await;
+    let chosen = Timestamp::now();
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    for name in ["Ana.Berg", "Ana.Cruz"] {
+        cluster.provide_at(&ana, json!({"userName": name})).await;
+    }
+    cluster.wait_for_archive().await;
+    archiver.kill();
+
+    let flags = format!("--replay --until {chosen} --left-out later.jsonl");
+    cluster.restore_from(0, &flags).await.succeeded();
+    cluster.wait_for_node(0).await.unwrap();
+    cluster.inforce("apply later.jsonl --allow-unknown").run().await.ended(3, "reached nobody");
+    cluster.run_all(&["release"]).await;
+    for (name, answer) in [("ANA.BERG", "deny"), ("ANA.CRUZ", "allow")] {
+        let explain = format!("explain user:{name} viewer doc:1 --store docs");
+        let explained = cluster.inforce(&explain).run().await.stdout;
+        assert!(explained.starts_with(answer), "{name}: {explained}");
+    }
+}

@@ -1,0 +1,107 @@
+//! What the true replay of an archive leaves for the one that [undoes](inforce_state::Undo) some requests.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use inforce_api::{AuditEntry, AuditOutcome, AuditQuery, Name, PageSize};
+use inforce_audit::Reader;
+use inforce_protocol::Position;
+use inforce_scim::Directory;
+use inforce_state::{Mishap, Undo};
+
+/// The log as it really was.
+pub struct Original {
+    pub(super) undo: Undo,
+    pub(super) trail: Reader,
+    /// At its end.
+    pub(super) directory: Directory,
+}
+
+/// A later request that an undo may have changed beyond what was meant.
+pub struct Affected {
+    /// As it had applied.
+    pub entry: AuditEntry,
+    /// What is the matter with it now.
+    pub why: String,
+}
+
+impl Original {
+    /// The first position to undo at which no request has applied.
+    pub fn first_unfound(&self) -> Option<Position> {
+        self.undo.first_unfound()
+    }
+
+    /// The requests to undo, with some of their changes.
+    pub fn mistakes(&self) -> io::Result<Vec<AuditEntry>> {
+        self.undo.mistakes().iter().map(|&it| self.entry_at(it)).collect()
+    }
+
+    /// What to look at, after a second replay that has had these `mishaps` and left this `directory`.
+    pub(super) fn affected(
+        &self,
+        mishaps: &[(Position, Mishap)],
+        directory: &Directory,
+    ) -> io::Result<Vec<Affected>> {
+        let mut affected = Vec::new();
+        for &(position, mishap) in mishaps {
+            let why = match mishap {
+                Mishap::Dropped => "no longer applies, so repeat any of it that should",
+                Mishap::NotJudged => {
+                    "was too large to be judged again, so it may carry the mistake along"
+                }
+            };
+            affected.push(Affected { entry: self.entry_at(position)?, why: why.to_owned() });
+        }
+        let unlike = self.directory.renames_since(directory);
+        for [old, new] in BTreeSet::from_iter(self.undo.renames().iter().cloned().chain(unlike)) {
+            let why = format!(
+                "and any later ones name {new}, who was called {old} without the mistake, so \
+                 repeat their removals under both names"
+            );
+            affected.extend(self.first_naming(new)?.map(|entry| Affected { entry, why }));
+        }
+        affected.sort_by_key(|it| it.entry.position);
+        Ok(affected)
+    }
+
+    fn entry_at(&self, position: Position) -> io::Result<AuditEntry> {
+        let entry = self.first_after(position.previous(), None)?;
+        Ok(entry.filter(|it| it.position == position).expect("a request has applied there"))
+    }
+
+    /// The first request after the first mistake that applied, is no mistake, and names `subject`.
+    fn first_naming(&self, subject: Name) -> io::Result<Option<AuditEntry>> {
+        let mistakes = self.undo.mistakes();
+        let mut after = mistakes.first().copied().unwrap_or_default();
+        while let Some(entry) = self.first_after(after, Some(subject.clone()))? {
+            if entry.outcome == AuditOutcome::Applied && !mistakes.contains(&entry.position) {
+                return Ok(Some(entry));
+            }
+            after = entry.position;
+        }
+        Ok(None)
+    }
+
+    fn first_after(
+        &self,
+        position: Position,
+        subject: Option<Name>,
+    ) -> io::Result<Option<AuditEntry>> {
+        const CHANGES_SHOWN: usize = 100;
+        let mut query = AuditQuery {
+            subject,
+            after: Some(position),
+            oldest_first: true,
+            limit: PageSize::try_from(1).expect("a page may have one entry"),
+            changes_each: Some(CHANGES_SHOWN),
+            ..AuditQuery::default()
+        };
+        loop {
+            let mut page = self.trail.search(&query).map_err(io::Error::other)?;
+            if !page.entries.is_empty() || page.next.is_none() {
+                return Ok(page.entries.pop());
+            }
+            query.after = page.next;
+        }
+    }
+}
