@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Because, Change, Grant, HoldsReceipt, Name, StoreName, Timestamp, Ulid, WriteReply};
+use crate::{Because, Change, Grant, HoldsReceipt, Name, StoreName, Ulid, WriteReply};
 
 /// The most misses, and the most unseen effects, that a receipt spells out.
 const MAX_MISSES: usize = 100;
@@ -39,8 +39,11 @@ pub struct ChangesReply {
 }
 
 impl ChangesReply {
-    /// The reply that gives `receipt`, and its verdict.
-    pub fn with_receipt(write: WriteReply, receipt: Receipt) -> Self {
+    /// The reply that gives `receipt`, and its verdict. If the request [lets people in](crate::WriteRequest::lets_in)
+    /// on purpose, then that does not count against it.
+    pub fn with_receipt(write: WriteReply, mut receipt: Receipt, lets_in: bool) -> Self {
+        let waivable = std::mem::take(&mut receipt.waivable);
+        receipt.unverified.retain(|it| !lets_in || waivable.binary_search(it).is_err());
         let verdict = receipt.verdict();
         Self {
             verdict,
@@ -50,11 +53,11 @@ impl ChangesReply {
         }
     }
 
-    /// The reply to a request of which nothing is known but whether it [may restrict](Change::may_restrict).
-    pub fn without_receipt(write: WriteReply, may_restrict: bool) -> Self {
+    /// The reply to a request of which nothing is known but whether only a receipt could verify it.
+    pub fn without_receipt(write: WriteReply, needs_one: bool) -> Self {
         Self {
             write,
-            verdict: if may_restrict { WriteVerdict::Unverified } else { WriteVerdict::Verified },
+            verdict: if needs_one { WriteVerdict::Unverified } else { WriteVerdict::Verified },
             dry_run: false,
             created: None,
             receipt: None,
@@ -83,27 +86,6 @@ impl ChangesReply {
     }
 }
 
-impl Change {
-    /// Whether it could spoil a verdict at the time `now`, whatever the state.
-    pub fn may_restrict(&self, now: Timestamp) -> bool {
-        match self {
-            Self::Grant { expires_at, .. } => expires_at.is_some_and(|end| end <= now),
-            Self::Join { .. }
-            | Self::Resume { .. }
-            | Self::SetParent { .. }
-            | Self::CreateStore { .. }
-            | Self::DeleteStore { .. }
-            | Self::RetireModel { .. }
-            | Self::Supply { .. }
-            | Self::CloseStore { .. }
-            | Self::OpenStore { .. }
-            | Self::BindGroups { relation: Some(_), .. } => false,
-            // A tuple may be a block, a model may lift one, and a role may lose an action.
-            _ => true,
-        }
-    }
-}
-
 /// What a request did, at its own position. Changes are named by their index in the request.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
@@ -118,8 +100,8 @@ pub struct Receipt {
     /// `revoke_all` that has suspended its subject to keep it so.
     /// Likewise each tuple that was written, or deleted as a block, whose user is still denied.
     pub still_denied: Vec<Finding>,
-    /// Each change that lifted a block or ended a lock-out, and each model or unbinding that may
-    /// have. With neither `check` nor `because`, the receipt could not tell.
+    /// Each change that may lift a block or end a lock-out, now or by an expiry. With `check`, the
+    /// finding has an example of who got in.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub now_allowed: Vec<Finding>,
     /// Each `suspend`, `resume` or `revoke_all` of a typed name, which covers a second subject.
@@ -141,9 +123,12 @@ pub struct Receipt {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unseen: Vec<Unseen>,
     /// The removals and lock-outs that are unchecked, reached nobody or missed, and the changes that
-    /// may have let somebody in as a side effect.
+    /// are in `now_allowed`, unless the request waives `lifts_lockout`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unverified: Vec<u32>,
+    /// Those that are unverified only because they are in `now_allowed`. No reply has them.
+    #[serde(skip)]
+    pub waivable: Vec<u32>,
 }
 
 /// A subject that a change covers besides the name that it spells, as `user:ana` covers `ana`.
@@ -155,7 +140,7 @@ pub struct Covered {
     pub subject: Name,
 }
 
-/// A change that has a misspelt name, the wrong `op`, or the wrong store.
+/// A change that has a name in the wrong case or place, the wrong `op`, or the wrong store.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Miss {
     /// The change's index.
@@ -207,7 +192,7 @@ impl Finding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WriteVerdict {
-    /// The access that they name is gone, and nobody got in as a side effect.
+    /// The access that they name is gone, and no block or lock-out is lifted without a waiver.
     Verified,
     /// One of them left access that it was meant to take: see `still_allowed`.
     AccessRemains,
@@ -232,23 +217,6 @@ impl Receipt {
         {
             self.unseen.push(unseen);
         }
-    }
-
-    /// Whether nothing spoils the verdict but that it let somebody in, as its sender may have meant.
-    pub fn only_lets_in(&self, changes: &[Change]) -> bool {
-        let lets_in = |change: &u32| {
-            let is_to_store = matches!(
-                changes.get(*change as usize),
-                Some(
-                    Change::WriteModel { .. }
-                        | Change::RollBackModel { .. }
-                        | Change::BindGroups { .. }
-                )
-            );
-            self.now_allowed.binary_search_by_key(change, |it| it.change).is_ok()
-                && (is_to_store || self.unchecked.binary_search(change).is_err())
-        };
-        self.still_allowed.is_empty() && self.unverified.iter().all(lets_in)
     }
 
     /// The one answer that a script needs.

@@ -42,6 +42,7 @@ pub struct WriteRequest {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub refuse: BTreeSet<Safeguard>,
     /// Safeguards that are not to apply by default, because the request means what they refuse.
+    /// With `lifts_lockout`, lifting a block does not spoil the verdict either.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub waive: BTreeSet<Safeguard>,
     /// Applies nothing and uses up no id, but gives the receipt or the refusal that the request would.
@@ -76,6 +77,11 @@ impl WriteRequest {
         let default = Some(Safeguard::LiftsLockout)
             .filter(|it| !self.waive.contains(it) && !self.refuse.contains(it));
         self.refuse.iter().copied().chain(default).collect()
+    }
+
+    /// Whether it says that it means to lift blocks and lock-outs.
+    pub fn lets_in(&self) -> bool {
+        !self.safeguards().contains(&Safeguard::LiftsLockout)
     }
 
     /// A request with no preconditions, under a fresh idempotency key.

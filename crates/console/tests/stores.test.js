@@ -85,11 +85,8 @@ test("a block is added and explained, and lifting it says so", async ({ page, cl
   await press(page, "Add a tuple");
   await enter(page.getByRole("dialog"), { User: "user:wess", Relation: "blocked" });
   await expect(preview(page)).toContainText(/wess is a new name.*does not define this relation/);
-  await confirm(page, "Add", {
-    User: "user:wes",
-    Relation: "blocked_by",
-    Expires: "2099-01-15T09:30",
-  });
+  const untilThen = { User: "user:wes", Relation: "blocked_by", Expires: "2099-01-15T09:30" };
+  await confirm(page, "Add", untilThen, FELL_SHORT);
   await expect(page.getByRole("row", { name: "Block patient:1 15 Jan 2099" })).toBeVisible();
   expect(reads()).toEqual(thrice("deny"));
 

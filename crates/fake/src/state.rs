@@ -63,7 +63,7 @@ impl State {
         }
         let created = request.created(position).filter(|_| !write.dry_run);
         let holds = (!write.dry_run).then(HoldsReceipt::default);
-        Ok(ChangesReply { created, holds, ..self.reply(position, receipt, write.dry_run) })
+        Ok(ChangesReply { created, holds, ..self.reply(position, receipt, write) })
     }
 
     pub(crate) fn advance(&mut self, by: Duration) -> Result<(), Problem> {
@@ -89,10 +89,11 @@ impl State {
         self.cache.apply(&delta.encode(), self.ledger.position()).map_err(out_of_room)
     }
 
-    fn reply(&self, position: Position, receipt: Receipt, dry_run: bool) -> ChangesReply {
+    fn reply(&self, position: Position, receipt: Receipt, request: &WriteRequest) -> ChangesReply {
         let token = Token { origin: self.origin, position };
         let write = WriteReply { position, token, waited_ms: 0, caches: 1, fenced: 0 };
-        ChangesReply { dry_run, ..ChangesReply::with_receipt(write, receipt) }
+        let reply = ChangesReply::with_receipt(write, receipt, request.lets_in());
+        ChangesReply { dry_run: request.dry_run, ..reply }
     }
 }
 

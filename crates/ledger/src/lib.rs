@@ -7,6 +7,7 @@
 //! [fork](Ledger::fork).
 
 mod batch;
+mod bearing;
 mod case;
 mod clock;
 mod copy;

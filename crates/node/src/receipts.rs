@@ -281,8 +281,8 @@ impl Slot {
 fn footprint(receipt: Option<&Receipt>) -> usize {
     let Some(receipt) = receipt else { return LEAST_FOOTPRINT };
     let Receipt { unchanged, still_allowed, still_denied, reached_nobody, unchecked, .. } = receipt;
-    let indices =
-        unchanged.len() + reached_nobody.len() + unchecked.len() + receipt.unverified.len();
+    let indices = [unchanged, reached_nobody, unchecked, &receipt.unverified, &receipt.waivable];
+    let indices: usize = indices.into_iter().map(Vec::len).sum();
     let path = |finding: &Finding| match finding.because {
         Some(_) => serde_json::to_vec(finding).map_or(0, |json| 2 * json.len()),
         None => 0,

@@ -142,6 +142,20 @@ impl Model {
         self.reach(self.definitions.keys().filter(is_permission), false, true).0
     }
 
+    /// Whether it subtracts something from what it subtracts.
+    pub(crate) fn subtracts_twice(&self) -> bool {
+        let (_, read) = self.reach(self.definitions.keys(), true, true);
+        let has_exclusion = |rule: &Rule| rule.subtracted().is_some();
+        read.iter().any(|it| {
+            let rule = &self.definitions[&it.key].rule;
+            if it.is_subtracted {
+                has_exclusion(rule)
+            } else {
+                rule.subtracted().is_some_and(has_exclusion)
+            }
+        })
+    }
+
     /// The kinds of tuple that the `starts` lead to and have `subtracted` or not, and all their readings.
     fn reach<'a>(
         &self,

@@ -9,6 +9,7 @@ mod copies;
 mod explanations;
 mod filters;
 mod invariants;
+mod lifts;
 mod lists;
 mod openfga;
 mod previews;

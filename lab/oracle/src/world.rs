@@ -43,7 +43,7 @@ pub(crate) struct Store {
     /// The kinds of tuple that any model of the store has ever subtracted, unless forgotten since.
     pub(crate) denying: BTreeSet<Label>,
     /// Those of them that any has subtracted on their own object.
-    blocking: BTreeSet<Label>,
+    pub(crate) blocking: BTreeSet<Label>,
     pub(crate) is_bound: bool,
     /// The kinds of membership that could deny in any bound store, since there last was none.
     denying_anywhere: BTreeSet<Label>,

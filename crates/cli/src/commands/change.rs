@@ -43,6 +43,9 @@ pub(crate) enum Command {
         /// If the tuple exists with a condition, let it count without one. Otherwise that is refused.
         #[arg(long, requires = "store", conflicts_with = "condition")]
         remove_condition: bool,
+        /// Exit with 0 even if the tuple lifts a block, now or when it expires.
+        #[arg(long, requires = "store")]
+        lift_lockout: bool,
         #[command(flatten)]
         write: Previewable,
     },
@@ -179,6 +182,7 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
             condition,
             context,
             remove_condition,
+            lift_lockout,
             mut write,
         } => {
             let expires = write.write.expiry(expires).await?;
@@ -186,7 +190,8 @@ pub(crate) async fn run(command: Command, output: Output) -> Result<ExitCode> {
             let context = context.unwrap_or_default();
             let condition = condition.map(|name| TupleCondition { name, context });
             let old = if remove_condition { OldCondition::Remove } else { OldCondition::Replace };
-            (Change::write_tuple_if(store, names, expires, condition, old), write.into())
+            let change = Change::write_tuple_if(store, names, expires, condition, old);
+            (change, Guarded { lift_lockout, ..write.into() })
         }
         Command::Revoke { grant, store: Some(store), write } => {
             let Names { subject: user, action: relation, resource: object } = grant;
@@ -292,12 +297,8 @@ impl Previewable {
                 warn(format_args!("warning: {warning}"));
             }
         }
-        let is_meant = request.waive.contains(&Safeguard::LiftsLockout)
-            && reply.holds.is_none_or(|holds| holds.are_all_closed())
-            && reply.receipt.is_some_and(|it| it.only_lets_in(&request.changes));
         Ok(match reply.verdict {
             WriteVerdict::Verified => ExitCode::SUCCESS,
-            WriteVerdict::Unverified if is_meant => ExitCode::SUCCESS,
             WriteVerdict::AccessRemains | WriteVerdict::Unverified => NOT_VERIFIED.into(),
         })
     }

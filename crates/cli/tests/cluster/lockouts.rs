@@ -107,8 +107,9 @@ async fn a_revocation_that_misses_says_what_was_meant_in_a_dry_run_and_a_retry_t
     let cluster = Cluster::start(1).await;
     cluster.write([reader("pat").grant()]).await;
     for flags in ["--dry-run", "--id once", "--id once"] {
-        let ran = cluster.inforce(&format!("revoke patt read ward/4 {flags}")).run().await;
+        let ran = cluster.inforce(&format!("revoke Pat read ward/4 {flags}")).run().await;
         ran.ended(3, "did you mean `revoke pat read ward/4`?");
     }
+    cluster.inforce("revoke patt read ward/4").run().await.ended(3, "reached nobody");
     cluster.run_all(&["revoke pat read ward/4"; 2]).await;
 }

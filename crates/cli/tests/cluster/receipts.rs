@@ -1,6 +1,6 @@
 //! Receipts and dry runs: a write says what it did, and whether the person is really locked out.
 
-use inforce_api::{Change, WriteRequest, WriteVerdict};
+use inforce_api::{Change, Safeguard, WriteRequest, WriteVerdict};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -167,4 +167,44 @@ async fn a_receipt_tells_nothing_to_an_administrator_who_may_not_read() {
     let outside = vec![Change::Suspend { subject: reader("ana").subject }];
     let refusal = maria.write(&WriteRequest::new(outside)).await.unwrap_err().to_string();
     assert!(refusal.contains("not within the resources"), "{refusal}");
+}
+
+#[tokio::test]
+async fn lifting_a_block_is_verified_only_with_the_waiver_which_excuses_nothing_else() {
+    let cluster = Cluster::start(0).await;
+    let block = "user:ana blocked patient:1";
+    cluster.hospital(&["user:ana treats patient:1", block]).await;
+    let run = async |line: String| cluster.inforce(&format!("{line} --store h")).run().await;
+    for line in [format!("revoke {block}"), format!("grant {block} --expires 1h")] {
+        run(format!("{line} --dry-run")).await.ended(3, "needs --lift-lockout");
+        let reply = run(format!("{line} --lift-lockout --json")).await.json();
+        assert_eq!((&reply["verdict"], &reply["unverified"]), (&json!("verified"), &Value::Null));
+        assert_eq!(reply["now_allowed"][0]["change"], 0);
+    }
+    let misspelt = "grant user:anna blocked patient:1 --expires 1h --lift-lockout";
+    run(misspelt.to_owned()).await.ended(3, "reached nobody");
+}
+
+#[tokio::test]
+async fn without_a_receipt_a_join_needs_the_waiver_once_a_bound_model_subtracts_twice() {
+    let cluster = Cluster::start(0).await;
+    cluster.hospital(&[]).await;
+    cluster.run_all(&["store bind h member"]).await;
+    let rota = cluster.client_with(&cluster.appoint("rota", "--change").await);
+    let join = json!([{"op": "join", "subject": "ana", "group": "group/locums"}]);
+    let verdict = async |waive: &[Safeguard]| {
+        let mut request = WriteRequest::new(serde_json::from_value(join.clone()).unwrap());
+        request.waive.extend(waive);
+        rota.write_with_receipt(&request).await.unwrap().verdict
+    };
+    assert_eq!(verdict(&[]).await, WriteVerdict::Verified);
+
+    let mut model = crate::stores::model(true);
+    let computed = |relation| json!({"computedUserset": {"relation": relation}});
+    model["type_definitions"][2]["relations"]["shut_out"] =
+        json!({"difference": {"base": computed("treats"), "subtract": computed("reader")}});
+    std::fs::write(cluster.dir().join("twice.json"), model.to_string()).unwrap();
+    cluster.run_all(&["model write h twice.json"]).await;
+    assert_eq!(verdict(&[]).await, WriteVerdict::Unverified);
+    assert_eq!(verdict(&[Safeguard::LiftsLockout]).await, WriteVerdict::Verified);
 }

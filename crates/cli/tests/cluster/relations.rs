@@ -124,7 +124,7 @@ async fn blocks_and_model_changes_are_in_force_on_every_server_and_survive_a_res
     expect(&cluster, ana, None, "allow").await;
     change(&cluster, "grant user:ana blocked patient:1").await;
     expect(&cluster, ana, None, "deny").await;
-    change(&cluster, "revoke user:ana blocked patient:1").await;
+    change(&cluster, "revoke user:ana blocked patient:1 --lift-lockout").await;
 
     // The second model follows links that were written under the first.
     change(&cluster, "grant patient:1 patient chart:1").await;

@@ -112,7 +112,11 @@ async fn no_rename_and_no_offboarding_by_the_provider_lifts_a_block() {
     trail.ended(0, "removed tuple user:anna treats patient:2 --store ");
     trail.ended(0, "added tombstone user:anna blocked patient:1 --store ");
     // It is the block that denies, and no deactivation.
-    cluster.inforce("revoke user:anna blocked patient:1 --store h").run().await.succeeded();
+    cluster
+        .inforce("revoke user:anna blocked patient:1 --store h --lift-lockout")
+        .run()
+        .await
+        .succeeded();
     assert!(cluster.reads("anna", 1).await && !cluster.reads("anna", 2).await);
 }
 
@@ -181,7 +185,7 @@ async fn a_bound_store_follows_the_providers_groups_and_keeps_their_blocks() {
         .await;
     assert_eq!([reads("anna").await, reads("cy").await], [[false, false]; 2]);
     cluster
-        .inforce("revoke group:agency#member blocked patient:1 --store h")
+        .inforce("revoke group:agency#member blocked patient:1 --store h --lift-lockout")
         .run()
         .await
         .succeeded();
@@ -322,7 +326,7 @@ async fn reasons_and_receipts_name_the_tuples() {
     assert_eq!(reply(cluster.http(1, Method::GET, &format!("{path}other"))).await.0, 404);
     run("revoke user:ana blocked patient:1 --dry-run")
         .await
-        .ended(0, "lifted a block, and so gave access");
+        .ended(3, "lifted a block, and so gave access");
 }
 
 #[tokio::test]

@@ -40,15 +40,17 @@ export function receipt(reply, changes) {
       : otherwise(it, subject(it.change));
   const lifted = reply.now_allowed ?? [];
   const lift = (it) => lifts(it, subject(it.change), tense);
+  const liftedTitle = lifted.some((it) => it.check ?? it.because)
+    ? tense("A block was lifted", "This would lift a block")
+    : "This may lift a block";
   const isLockOut = denied.every((it) => it.because?.suspended ?? !changes[it.change].store);
   return [
-    lifted.length > 0 &&
-      notice("bad", tense("A block was lifted", "This would lift a block"), list(lifted, lift)),
+    lifted.length > 0 && notice("bad", liftedTitle, list(lifted, lift)),
     warn(tense("Access remains", "Access would remain"), allowed, finding(" still has ", remains)),
     warn(isLockOut ? "Still locked out" : "Still denied", denied, finding(" still lacks ", barred)),
     warn(tense("Reached nobody", "Would reach nobody"), nobody, (index) => [
       subject(index),
-      /^(suspend|revoke_all|write_tuple)$/.test(changes[index].op)
+      /^(suspend|revoke_all)$/.test(changes[index].op)
         ? " is no person with a grant, a group or a tuple."
         : ", or another name in that change, is unknown.",
       " Look for a misspelling, or a new name.",
@@ -127,7 +129,7 @@ function lifts({ check, because }, subject, tense) {
   }
   const what = check
     ? said(check, tense(" now has ", " would have "))
-    : ["A tuple that can deny ", subject, tense(" is gone", " would go")];
+    : ["A block on ", subject, " may end, now or at an expiry"];
   return [what, ". Access to other objects may follow."];
 }
 

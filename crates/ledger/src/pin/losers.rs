@@ -1,94 +1,89 @@
 //! Whose open sessions a request answers for, going by what it names and not by what it changed (L7).
 
+use std::cell::LazyCell;
+
+use foldhash::HashSet;
+use inforce_api::TypedId;
 use inforce_index::people::fold_subject;
 use inforce_index::{Relation, Space};
+use inforce_model::known_spellings;
 
 use super::Pin;
-use crate::Op;
-use crate::suspensions::covered;
-
-/// Whom a change takes access from.
-enum Aim<'a> {
-    Nobody,
-    Subject(&'a str),
-    /// It names nobody, but alters what checks answer.
-    Anybody,
-}
+use crate::bearing::{Bearing, Whom};
+use crate::{Op, TupleKey};
 
 impl Pin {
-    /// Whether some of these `changes` are meant to take access away at `unix_ms`, or alter the rules.
+    /// Whether some of these `changes` are not provably plain additions at `unix_ms`.
     pub fn may_end_sessions(&self, changes: &[Op<'_>], unix_ms: u64) -> bool {
-        self.aims(changes, unix_ms).any(|it| !matches!(it, Aim::Nobody))
+        self.aims(changes, unix_ms).next().is_some()
     }
 
-    /// The folded names of the people whom the removals and lock-outs among `changes` are aimed at.
-    /// There are none to give if one is aimed at a group, a userset, a link or the rules, and so at anybody.
+    /// The folded spellings of the people who may lose by those changes, sorted. There are none to give if
+    /// one is aimed at a group, a userset, a link or the rules, and so at anybody.
     pub fn losers(&self, changes: &[Op<'_>], unix_ms: u64) -> Option<Vec<String>> {
-        let people = self.aims(changes, unix_ms).filter_map(|aim| match aim {
-            Aim::Nobody => None,
-            Aim::Subject(subject) => Some(self.person(subject)),
-            Aim::Anybody => Some(None),
-        });
-        people.collect()
-    }
-
-    fn aims<'a>(&self, changes: &[Op<'a>], unix_ms: u64) -> impl Iterator<Item = Aim<'a>> {
-        let changes = changes.iter().zip(self.lead_to_barriers(changes));
-        changes.map(move |(change, locks_out)| self.aim(change, locks_out, unix_ms))
-    }
-
-    /// It names every kind of change, so that a new one cannot go unjudged.
-    fn aim<'a>(&self, change: &Op<'a>, locks_out: bool, unix_ms: u64) -> Aim<'a> {
-        let has_passed = |end: Option<u64>| end.is_some_and(|end| end <= unix_ms);
-        let only_if = |is_so, aim| if is_so { aim } else { Aim::Nobody };
-        match *change {
-            Op::Revoke { grant } => Aim::Subject(grant.subject),
-            Op::Grant { grant, expires_unix_ms } => {
-                only_if(has_passed(expires_unix_ms), Aim::Subject(grant.subject))
-            }
-            Op::RevokeAll { subject } | Op::Suspend { subject } | Op::Leave { subject, .. } => {
-                Aim::Subject(subject)
-            }
-            Op::Join { subject, .. } => only_if(locks_out, Aim::Subject(subject)),
-            Op::DeleteTuple { tuple, .. } => Aim::Subject(tuple.user),
-            Op::WriteTuple { tuple, expires_unix_ms, tombstone, .. } => only_if(
-                locks_out || tombstone || has_passed(expires_unix_ms),
-                Aim::Subject(tuple.user),
-            ),
-            Op::UnsetParent { .. } => Aim::Anybody,
-            Op::Bind { store, relation, .. }
-            | Op::BindGroups { store, relation: Some(relation) } => {
-                only_if(self.can_block_groups(store, relation), Aim::Anybody)
-            }
-            // A name that two stores have stands for neither.
-            Op::CreateStore { name, .. } => {
-                only_if(self.stores.called(name).nth(1).is_some(), Aim::Anybody)
-            }
-            Op::DefineRole { .. }
-            | Op::DeleteStore { .. }
-            | Op::WriteModel { .. }
-            | Op::RetireModel { .. }
-            | Op::RollBackModel { .. }
-            | Op::BindGroups { relation: None, .. }
-            | Op::Supply { .. }
-            | Op::AddPeople { .. } => Aim::Anybody,
-            // Only a store without a model can be closed.
-            Op::Resume { .. } | Op::SetParent { .. } | Op::SetClosed { .. } => Aim::Nobody,
+        let open_types = LazyCell::new(|| self.open_types());
+        let mut people = Vec::new();
+        for whom in self.aims(changes, unix_ms) {
+            let name = match whom {
+                Whom::Holder(name) if !self.is_group(name) => name,
+                Whom::Subject(name)
+                    if !self.is_group(name) && !self.is_object(name, &open_types) =>
+                {
+                    name
+                }
+                Whom::UserOf(tuple) if self.counts_for_its_user_alone(tuple) => tuple.user,
+                _ => return None,
+            };
+            people.extend(known_spellings(name).map(|it| fold_subject(&it).into_owned()));
         }
+        people.sort_unstable();
+        people.dedup();
+        Some(people)
     }
 
-    fn can_block_groups(&self, store: &str, relation: &str) -> bool {
-        let relation = format!("group#{relation}");
-        self.stores.find(store).is_some_and(|store| {
-            self.stores.labels_of(store, &relation).any(|id| self.stores.labels[&id].can_deny)
+    fn aims<'a>(&self, changes: &[Op<'a>], unix_ms: u64) -> impl Iterator<Item = Whom<'a>> {
+        let changes = changes.iter().zip(self.lead_to_barriers(changes));
+        changes.filter_map(move |(change, locks_out)| match change.bearing(unix_ms) {
+            Bearing::Gives => None,
+            Bearing::Connects(whom) => locks_out.then_some(whom),
+            Bearing::Narrows(whom) | Bearing::Takes(whom) => Some(whom),
+            Bearing::Rearranges => Some(Whom::Anybody),
         })
     }
 
-    fn person(&self, subject: &str) -> Option<String> {
-        let mut ids = covered(subject).filter_map(|it| self.index.view().id(Space::Subject, &it));
-        let folded = fold_subject(subject);
-        let is_group = folded.contains([':', '/'])
-            || ids.any(|id| self.edges(Relation::Members, id).next().is_some());
-        (!is_group).then(|| folded.into_owned())
+    /// A group's last member may have left since her session was told to close.
+    fn is_group(&self, name: &str) -> bool {
+        known_spellings(name).any(|it| it.starts_with("group/") || self.has(Relation::Members, &it))
+    }
+
+    /// Whether others may have a relation on `name`, as a team's members or a doctor's delegates do.
+    fn is_object(&self, name: &str, open_types: &HashSet<&str>) -> bool {
+        known_spellings(name).any(|name| {
+            TypedId::of_subject(&name).is_some_and(|it| open_types.contains(it.kind))
+                || [Relation::Users, Relation::Usersets].into_iter().any(|it| self.has(it, &name))
+        })
+    }
+
+    /// The types whose objects count as such without any stored tuple. A `user` mostly stands for herself.
+    fn open_types(&self) -> HashSet<&str> {
+        let types = self.stores.labels.values().filter_map(|label| {
+            let (kind, _) = label.name.split_once('#')?;
+            (kind != "user" || label.is_supplied).then_some(kind)
+        });
+        types.collect()
+    }
+
+    /// Whether `tuple` names no userset and no wildcard, and no model follows it as a link.
+    fn counts_for_its_user_alone(&self, tuple: TupleKey<'_>) -> bool {
+        let stores = &self.stores;
+        stores.home(self.index.view(), tuple).is_some_and(|home| {
+            home.relation == Relation::Objects
+                && stores.readers(home.label).all(|it| stores.label_in(it, home.label).visits == 0)
+        })
+    }
+
+    fn has(&self, relation: Relation, subject: &str) -> bool {
+        let id = self.index.view().id(Space::Subject, subject);
+        id.is_some_and(|id| self.edges(relation, id).next().is_some())
     }
 }

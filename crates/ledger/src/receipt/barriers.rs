@@ -7,14 +7,15 @@ use super::overlay::Overlay;
 use super::paths::Paths;
 use super::{STEPS, STEPS_PER_CHANGE};
 use crate::reads::from_user;
-use crate::stores::{Label, Store};
+use crate::stores::Store;
 use crate::{Op, Pin};
 
 /// The relations that lead from a tuple's user to its object.
 pub(super) const NAMING: [Relation; 2] = [Relation::Objects, Relation::Shares];
 
 impl Pin {
-    /// For each of `changes`, whether it is a `join` or a tuple that does so, or has too much above it to tell.
+    /// For each of `changes`, whether it [connects](crate::bearing::Bearing::Connects) somebody to one,
+    /// or has too much above it to tell.
     pub(crate) fn lead_to_barriers(&self, changes: &[Op<'_>]) -> Vec<bool> {
         let stores = &self.stores;
         let state = Overlay::new(self.index.view(), Some(self.reverse.view()), stores);
@@ -23,8 +24,7 @@ impl Pin {
         let mut paths = Paths::new(&state);
         let mut known = HashMap::default();
         let mut meets_block = |tuple: Edge| {
-            let is_block = |it: &Label| it.denies_at_home || it.may_block_rows;
-            let search = || stores.readers(tuple.to).any(|it| state.leads_to(it, tuple, is_block));
+            let search = || stores.readers(tuple.to).any(|it| state.leads_to_block(it, tuple));
             stores.can_deny(tuple)
                 && *known.entry((tuple.to, from_user(tuple).action)).or_insert_with(search)
         };
@@ -40,20 +40,36 @@ impl Pin {
                 let edge = || stores.home(state.before, tuple)?.edge(id);
                 state.is_block(tuple) || edge().is_some_and(&mut meets_block)
             }
-            _ => false,
+            Op::Bind { store, relation, .. }
+            | Op::BindGroups { store, relation: Some(relation) } => {
+                let relation = format!("group#{relation}");
+                let can_deny = |id| stores.labels[&id].can_deny;
+                stores.find(store).is_some_and(|it| stores.labels_of(it, &relation).any(can_deny))
+            }
+            // A name that two stores have stands for neither.
+            Op::CreateStore { name, .. } => stores.called(name).nth(1).is_some(),
+            _ => true,
         };
         changes.iter().map(leads_to_one).collect()
+    }
+
+    /// Whether the newest model of some bound store subtracts a relation that subtracts a membership.
+    pub fn joins_may_lift_blocks(&self) -> bool {
+        let stores = &self.stores;
+        stores.by_id.values().any(|store| {
+            let Some((copy, model)) = stores.copy_of(store).zip(store.model(None)) else {
+                return false;
+            };
+            copy.labels.iter().any(|&it| stores.label_in(store, Id(it)).can_deny)
+                && model.plan().lifting().iter().any(|&it| copy.labels.contains(&model.labels[it]))
+        })
     }
 }
 
 impl Overlay<'_> {
-    /// Whether tuples that can deny lead from `tuple` to one whose label `is_wanted`, or the steps run out.
-    pub(super) fn leads_to(
-        &self,
-        store: &Store,
-        tuple: Edge,
-        is_wanted: fn(&Label) -> bool,
-    ) -> bool {
+    /// Whether tuples that can deny lead from `tuple` to one that denies on its own object, or that the
+    /// application's rows may lead on from. It says so too if the steps run out.
+    pub(super) fn leads_to_block(&self, store: &Store, tuple: Edge) -> bool {
         let stores = self.stores;
         let own = stores.label_in(store, tuple.to);
         let can_deny = |label: &Id| {
@@ -63,7 +79,8 @@ impl Overlay<'_> {
         let mut seen = HashSet::default();
         let mut unvisited = Vec::from_iter(own.can_deny.then(|| from_user(tuple)));
         while let Some(Edge { to: label, action: object, .. }) = unvisited.pop() {
-            if is_wanted(stores.label_in(store, label)) {
+            let marks = stores.label_in(store, label);
+            if marks.denies_at_home || marks.may_block_rows {
                 return true;
             }
             if seen.insert(object) {

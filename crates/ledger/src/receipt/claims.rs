@@ -6,6 +6,7 @@ use super::overlay::Overlay;
 use super::spellings::respelled;
 use crate::Op;
 use crate::batch::{Preview, Step};
+use crate::bearing::Bearing;
 use crate::reads::prefetched;
 
 pub(super) struct Claim {
@@ -49,30 +50,39 @@ pub(super) enum Intent {
 }
 
 /// The claims of `ops`, in order, from the steps that their batch took.
-pub(super) fn claims(state: &Overlay<'_>, batch: &Preview<'_>, ops: &[Op<'_>]) -> Vec<Claim> {
+pub(super) fn claims(
+    state: &Overlay<'_>,
+    batch: &Preview<'_>,
+    ops: &[Op<'_>],
+    unix_ms: u64,
+) -> Vec<Claim> {
+    let claim = |change: u32, intent| {
+        let bearing = ops[change as usize].bearing(unix_ms);
+        Claim { change, intent, restricts: restricts(state, bearing, intent) }
+    };
     let mut claims = Vec::with_capacity(ops.len());
     let mut asked = &batch.asked[..];
     for (change, op) in (0..).zip(ops) {
         let steps;
         (steps, asked) = asked.split_at(asked.iter().take_while(|it| it.change == change).count());
         let intents = steps.iter().filter_map(|step| intent(state, op, step));
-        claims.extend(intents.map(|intent| Claim::new(state, change, intent)));
+        claims.extend(intents.map(|intent| claim(change, intent)));
         if steps.is_empty() && matches!(op, Op::DeleteTuple { .. }) {
-            claims.push(Claim::new(state, change, Intent::NoSuchTuple));
+            claims.push(claim(change, Intent::NoSuchTuple));
         }
         // A block whose time has passed keeps nobody out.
         if let Op::WriteTuple { tuple, expires_unix_ms: Some(_), tombstone: false, .. } = *op
             && steps.last().is_some_and(|it| it.outcome.is_none())
             && state.is_block(tuple)
         {
-            claims.push(Claim::new(state, change, Intent::Unknowable));
+            claims.push(claim(change, Intent::Unknowable));
         }
-        claims.extend(respelled(state, op).into_iter().map(|it| Claim::new(state, change, it)));
+        claims.extend(respelled(state, op).into_iter().map(|it| claim(change, it)));
     }
     for &(change, subject) in &batch.offboarded {
-        claims.push(Claim::new(state, change, Intent::Leave { subject, source: subject }));
+        claims.push(claim(change, Intent::Leave { subject, source: subject }));
         if !state.stores.by_id.is_empty() {
-            claims.push(Claim::new(state, change, Intent::NoWildcard(subject)));
+            claims.push(claim(change, Intent::NoWildcard(subject)));
         }
     }
     claims.sort_by_key(|claim| claim.change);
@@ -117,16 +127,14 @@ fn intent(state: &Overlay<'_>, op: &Op<'_>, &Step { edge, outcome, .. }: &Step) 
     })
 }
 
-impl Claim {
-    fn new(state: &Overlay<'_>, change: u32, intent: Intent) -> Self {
-        let restricts = match intent {
-            Intent::Admit(_) => false,
-            Intent::Tuple { tuple, is_written: true } => {
-                state.stores.labels[&tuple.to.0].is_block()
-            }
-            _ => true,
-        };
-        Self { change, intent, restricts }
+/// A claim counts towards the verdict unless its change, or this step of it, provably only gives.
+fn restricts(state: &Overlay<'_>, bearing: Bearing<'_>, intent: Intent) -> bool {
+    match (bearing, intent) {
+        (Bearing::Gives, _) | (_, Intent::Admit(_)) => false,
+        (_, Intent::Tuple { tuple, is_written: true }) => {
+            state.stores.labels[&tuple.to.0].is_block()
+        }
+        _ => true,
     }
 }
 

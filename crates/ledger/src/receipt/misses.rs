@@ -1,10 +1,10 @@
 //! Tells a removal that was merely repeated from one that missed.
 //!
 //! Neither removes anything. But after a miss, the fact that was meant still stands between the
-//! same two names: as another kind of fact, in another store, or under nearly the same spelling.
+//! same two names: as another kind of fact, in another store, in another order or in another case.
+//! Nothing here guesses at a typo: a misspelt name is a [stranger](super::strangers).
 
 pub(super) mod cases;
-pub(super) mod slips;
 
 use inforce_api::{Change, Name, Receipt};
 use inforce_index::{Edge, Id, Relation, Space};
@@ -15,8 +15,8 @@ use super::{STEPS, STEPS_PER_CHANGE};
 use crate::stores::proof::spelling;
 use crate::{Op, fold_case};
 
-/// The names that are compared with one unknown name. Each costs as much as this many edges, so a
-/// request compares 25,000 in all. Beyond either bound, only a difference of case is noticed.
+/// The names that are compared with one name, to find it in another case. Each costs as much as this many edges, so a
+/// request compares 25,000 in all.
 const COMPARED: usize = 2_048;
 const STEPS_PER_COMPARISON: usize = 8;
 
@@ -61,14 +61,13 @@ pub(super) fn find_misses(
     receipt: &mut Receipt,
 ) {
     state.allow_steps(STEPS + STEPS_PER_CHANGE * receipt.unchanged.len());
-    before.allow_steps(STEPS);
     let search = Search { state, before };
     for change in receipt.unchanged.clone() {
         let Some(target) = Target::of(&ops[change as usize]) else { continue };
         if let Some(meant) = search.meant_by(target) {
             receipt.note_miss(change, meant);
             receipt.unverified.push(change);
-        } else if state.is_exhausted() || before.was_hurried() {
+        } else if state.is_exhausted() {
             receipt.unchecked.push(change);
             receipt.unverified.push(change);
         }
@@ -84,7 +83,7 @@ struct Search<'a> {
 impl Search<'_> {
     /// The change that would remove a fact like `target`.
     fn meant_by(&self, Target { below, mut verb, above }: Target<'_>) -> Option<Change> {
-        let mut lower = self.called(below);
+        let lower = self.called(below);
         let mut upper = self.called(above);
         // The action and the resource may be swapped.
         if upper.is_empty()
@@ -93,11 +92,6 @@ impl Search<'_> {
         {
             verb = Some(above);
             upper = named;
-        }
-        if lower.is_empty() {
-            lower = self.called_alike(below, &upper, arriving);
-        } else if upper.is_empty() {
-            upper = self.called_alike(above, &lower, leaving);
         }
         self.removal_between(&lower, verb, &upper)
     }
@@ -134,32 +128,11 @@ impl Search<'_> {
         })
     }
 
-    /// The neighbours of `ends` whose names are nearly `name`.
-    fn called_alike(
-        &self,
-        name: &str,
-        ends: &[End],
-        relations: fn(Space) -> &'static [(Relation, Space)],
-    ) -> Vec<End> {
-        let object = User::parse(name).ok().map(|it| it.object.subject());
-        self.neighbours(name, ends, relations, |other| {
-            let mut names = [name].into_iter().chain(object.as_deref());
-            lacks_type(name, other)
-                || names.any(|it| are_alike(it, other) || differ_by_domain(it, other))
-        })
-    }
-
     /// The neighbours of `ends` whose names are wanted, among as many as may be compared with `name`.
-    fn neighbours(
-        &self,
-        name: &str,
-        ends: &[End],
-        relations: fn(Space) -> &'static [(Relation, Space)],
-        is_wanted: impl Fn(&str) -> bool,
-    ) -> Vec<End> {
+    fn neighbours(&self, name: &str, ends: &[End], is_wanted: impl Fn(&str) -> bool) -> Vec<End> {
         let state = self.before;
         let neighbours = ends.iter().flat_map(|&(space, id)| {
-            let readable = relations(space).iter().filter(|it| state.can_read(it.0));
+            let readable = leaving(space).iter().filter(|it| state.can_read(it.0));
             readable.flat_map(move |&(relation, space)| {
                 let far_end =
                     move |it: Edge| if relation.holds_tuples() { it.action } else { it.to };
@@ -196,11 +169,11 @@ impl Search<'_> {
         }
     }
 
-    /// The change that removes `fact`, unless its action or relation is not like `verb`.
+    /// The change that removes `fact`, unless its action or relation is not `verb`, in any case.
     fn removal_of(&self, fact: Edge, verb: Option<&str>) -> Option<Change> {
         let state = self.state;
         let name = |space, id| Name::new(state.name(space, id)).ok();
-        let is_meant = |own: &Name| verb.is_none_or(|it| are_alike(it, own));
+        let is_meant = |own: &Name| verb.is_none_or(|it| fold_case(it) == fold_case(own));
         Some(match fact.relation {
             relation if state.stores.is_confined && !relation.holds_tuples() => return None,
             Relation::Grants => Change::Revoke {
@@ -241,70 +214,5 @@ fn leaving(space: Space) -> &'static [(Relation, Space)] {
     match space {
         Subject => &[(Groups, Subject), (Grants, Resource), (Objects, Subject), (Shares, Subject)],
         _ => &[(Parents, Resource)],
-    }
-}
-
-/// Likewise, those that lead down.
-fn arriving(space: Space) -> &'static [(Relation, Space)] {
-    use Relation::{Children, Holders, Members, Users, Usersets};
-    use Space::{Resource, Subject};
-    match space {
-        Subject => &[(Members, Subject), (Users, Subject), (Usersets, Subject)],
-        _ => &[(Holders, Subject), (Children, Resource)],
-    }
-}
-
-/// Whether `name` is `whole` without its type, as `nurses` is `group/nurses`.
-fn lacks_type(name: &str, whole: &str) -> bool {
-    whole.split_once(['/', ':']).is_some_and(|(_, id)| fold_case(id) == fold_case(name))
-}
-
-/// Whether one name is the other with a domain, as `ana@h.example` is `ana`.
-fn differ_by_domain(one: &str, other: &str) -> bool {
-    [(one, other), (other, one)].into_iter().any(|(short, long)| {
-        long.split_once('@').is_some_and(|(local, _)| fold_case(local) == fold_case(short))
-    })
-}
-
-/// Whether two names differ only in case, in spaces at their ends, and by one slip of the hand: a
-/// character dropped, added, replaced, or swapped with the next. Another digit or initial is no
-/// slip, since `ward/4` and `ward/5`, or `ward/a` and `ward/b`, are plainly two names.
-fn are_alike(one: &str, other: &str) -> bool {
-    let [one, other] = [one, other].map(|it| Vec::from_iter(fold_case(it.trim()).chars()));
-    let same_start = one.iter().zip(&other).take_while(|(a, b)| a == b).count();
-    let starts_word = one[..same_start].last().is_none_or(|it| !it.is_alphabetic());
-    let rests = [&one[same_start..], &other[same_start..]];
-    let ends = rests[0].iter().rev().zip(rests[1].iter().rev());
-    let same_end = ends.take_while(|(a, b)| a == b).count();
-    let differing = rests.map(|it| &it[..it.len() - same_end]);
-    !differing.concat().iter().any(|it| it.is_numeric())
-        && match differing {
-            [[], []] => true,
-            [[_], [_]] => !starts_word,
-            [[], [_]] | [[_], []] => true,
-            [[a, b], [c, d]] => a == d && b == c,
-            _ => false,
-        }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::are_alike;
-
-    #[test]
-    fn a_slip_is_alike_and_a_sibling_is_not() {
-        for slip in ["Ana.Ruiz", " ana.ruiz", "ana_ruiz", "anna.ruiz", "ana.riuz", "ana.rui"] {
-            assert!(are_alike(slip, "ana.ruiz") && are_alike("ana.ruiz", slip), "{slip}");
-        }
-        for [one, other] in [
-            ["ward/4", "ward/5"],
-            ["ward/4", "ward/41"],
-            ["ward/4a", "ward/4b"],
-            ["ward/a", "ward/b"],
-            ["read", "lead"],
-            ["read", "reader"],
-        ] {
-            assert!(!are_alike(one, other), "{one} {other}");
-        }
     }
 }

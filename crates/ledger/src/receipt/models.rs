@@ -43,12 +43,10 @@ impl Baseline {
             }
             _ => false,
         };
-        let lifted = self.lifted_by(op);
         Receipt {
             changed: 1,
             unchecked: Vec::from_iter((!is_evident).then_some(0)),
-            unverified: Vec::from_iter(lifted.is_some().then_some(0)),
-            now_allowed: Vec::from_iter(lifted),
+            now_allowed: Vec::from_iter(self.lifted_by(op)),
             ..Receipt::default()
         }
     }

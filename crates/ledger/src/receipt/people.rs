@@ -3,10 +3,12 @@
 use foldhash::HashSet;
 use inforce_api::{Receipt, TypedId};
 use inforce_index::{Id, Relation, Space};
+use inforce_model::known_spellings;
 
 use super::STEPS;
 use super::claims::{Claim, Intent, select};
 use super::overlay::Overlay;
+use super::paths::Paths;
 use super::strangers::Evidence;
 use crate::safeguards::is_vacated;
 use crate::suspensions::covered;
@@ -19,15 +21,22 @@ struct Census<'a> {
     state: &'a Overlay<'a>,
     seen: HashSet<Id>,
     people: u32,
-    /// Whether any walk has met a [team](is_team).
-    has_met_team: bool,
+    paths: Paths<'a>,
+    /// Whether any walk has met a [team](is_team), or a member whom another spelling keeps in.
+    has_met_doubt: bool,
 }
 
 /// Settles each suspension that was followed down to people, and to nothing but people.
 pub(super) fn count_people(evidence: &Evidence<'_>, claims: &mut [Claim], receipt: &mut Receipt) {
     let states @ [_, state] = evidence.states;
     states.iter().for_each(|it| it.allow_steps(STEPS + STEPS_PER_CHANGE * claims.len()));
-    let mut census = Census { state, seen: HashSet::default(), people: 0, has_met_team: false };
+    let mut census = Census {
+        state,
+        seen: HashSet::default(),
+        people: 0,
+        paths: Paths::new(state),
+        has_met_doubt: false,
+    };
     let mut reached_somebody = HashSet::default();
     for claim in select(state, claims, |it| matches!(it, Intent::Suspend(_))) {
         let Intent::Suspend(suspension) = claim.intent else { continue };
@@ -108,27 +117,42 @@ pub(super) fn find_nobodies(evidence: &Evidence<'_>, ops: &[Op<'_>], receipt: &m
 }
 
 impl Census<'_> {
-    /// Counts those under `top` who have no members, and says whether no team is among them.
+    /// Counts those under `top` who have no members, and says whether the suspension reaches all of them.
     fn count_under(&mut self, top: Id) -> bool {
         let state = self.state;
         let mut is_complete = true;
         let mut unvisited = vec![top];
         while let Some(subject) = unvisited.pop() {
             if !self.seen.insert(subject) {
-                // The team may be under this one.
-                is_complete &= !self.has_met_team;
+                // That may be under this one.
+                is_complete &= !self.has_met_doubt;
                 continue;
             }
             let waiting = unvisited.len();
             unvisited.extend(state.edges(Relation::Members, subject).map(|edge| edge.to));
-            if is_team(state, subject) {
-                self.has_met_team = true;
-                is_complete = false;
-            } else if unvisited.len() == waiting && !state.is_exhausted() {
+            let is_team = is_team(state, subject);
+            if !is_team && unvisited.len() == waiting && !state.is_exhausted() {
                 self.people += 1;
+            }
+            // The change's own claims cover the other spelling of its own name.
+            if is_team || (subject != top && self.is_spared(subject)) {
+                self.has_met_doubt = true;
+                is_complete = false;
             }
         }
         is_complete
+    }
+
+    /// Whether the typed spelling of a plain `member`, or the reverse, is free and has something to lose.
+    fn is_spared(&mut self, member: Id) -> bool {
+        let state = self.state;
+        let name = state.name(Space::Subject, member);
+        let other = known_spellings(&name).nth(1).and_then(|it| state.known(Space::Subject, &it));
+        other.is_some_and(|other| {
+            (state.holds_more_than_blocks(other)
+                || state.edges(Relation::Members, other).next().is_some())
+                && self.paths.locking_out(other).is_none()
+        })
     }
 }
 

@@ -12,10 +12,12 @@ use inforce_api::{ADOPTABLE, DEACTIVATED, Receipt};
 use inforce_index::{Edge, Id, Relation, Space, View};
 use inforce_model::{User, spellings};
 
+use super::barriers::NAMING;
 use super::overlay::Overlay;
 use super::{Register, STEPS, STEPS_PER_CHANGE};
 use crate::case::people::{is_person, others_called};
 use crate::former::{FormerNames, Past};
+use crate::stores::supply::user_type;
 use crate::{Op, TupleKey};
 
 /// All that can show what a name is.
@@ -54,9 +56,10 @@ impl Evidence<'_> {
         match *op {
             Op::RevokeAll { subject } => self.is_somebody(subject),
             Op::WriteTuple { tuple, tombstone: false, .. } => {
-                // A block may come before anything else mentions its object.
                 !self.states[1].is_block(tuple)
-                    || (self.is_user(tuple) && !self.is_on_abandoned(tuple))
+                    || (self.is_user(tuple)
+                        && self.has_use_for_block(tuple)
+                        && !self.is_on_abandoned(tuple))
             }
             Op::DeleteTuple { tuple, .. } if has_changed() || self.stood(tuple).is_some() => {
                 !self.takes_from_abandoned(tuple)
@@ -175,6 +178,37 @@ impl Evidence<'_> {
                     .is_some_and(|id| self.states.iter().any(|it| has_users(it, id)))
         };
         self.is_given_up(name) && !spellings(name).any(is_in_use)
+    }
+
+    /// Whether the store has a tuple that can grant on the object of a block, or one that leads on from
+    /// there, or the application's rows may. A tuple that can grant may itself bring a new object.
+    fn has_use_for_block(&self, key: TupleKey<'_>) -> bool {
+        let state = self.states[1];
+        let stores = state.stores;
+        let Some((store, home)) = stores.find(key.store).zip(stores.home(state.before, key)) else {
+            return false;
+        };
+        let name = &home.ends[usize::from(home.relation == Relation::Objects)];
+        let has_tuple = |relation, must_grant: bool| {
+            let is_use = |label| {
+                let marks = stores.label_in(store, label);
+                marks.store == store.id && (marks.can_grant || !must_grant)
+            };
+            let object = state.known(Space::Subject, name);
+            object
+                .is_some_and(|id| self.states.iter().any(|it| it.labels(relation, id).any(is_use)))
+        };
+        let may_be_in_rows = || {
+            let kind = key.object.split(':').next();
+            state.glance(store.labels.len() / 8);
+            let labels = store.labels.iter().take_while(|_| !state.is_exhausted());
+            let mut supplied = labels.map(|id| &stores.labels[id]).filter(|it| it.is_supplied);
+            supplied.any(|it| it.name.split('#').next() == kind || Some(&*user_type(it)) == kind)
+        };
+        stores.label_in(store, home.label).can_grant
+            || [Relation::Users, Relation::Usersets].into_iter().any(|it| has_tuple(it, true))
+            || NAMING.into_iter().any(|it| has_tuple(it, false))
+            || may_be_in_rows()
     }
 
     fn is_on_abandoned(&self, key: TupleKey<'_>) -> bool {

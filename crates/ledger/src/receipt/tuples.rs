@@ -4,10 +4,12 @@
 //! object. A relation that subtracts the tuple is expected to move the other way. A removal or a
 //! block is then followed, through usersets and links, to every other object on which it counts.
 
+mod endings;
 mod grants;
 mod inquiry;
 mod lifts;
 mod members;
+mod names;
 mod pinned;
 mod rows;
 mod ways;
@@ -16,7 +18,7 @@ use std::rc::Rc;
 
 use foldhash::HashMap;
 use inforce_api::{Finding, Grant, Receipt, TypedId};
-use inforce_index::relate::{self, Scope, Source, Terms};
+use inforce_index::relate::{self, Scope, Source};
 use inforce_index::{Edge, Id, Relation, Space};
 use inforce_model::{Object, Readers, Tuple, User};
 
@@ -82,7 +84,9 @@ pub(super) fn follow_tuples(
     claims: &mut [Claim],
     receipt: &mut Receipt,
 ) {
-    find_shortened([before, state], ops, claims, receipt);
+    let steps = super::STEPS + super::STEPS_PER_CHANGE * ops.len();
+    Judge::new([before, state], steps, receipt).endings(ops, claims);
+    Judge::new([before, state], STEPS, receipt).lifts(claims);
     let needs_checks = |it: &&Claim| {
         let Intent::Tuple { tuple, .. } = it.intent else { return false };
         let is_offboarded = matches!(ops[it.change as usize], Op::RevokeAll { .. });
@@ -94,39 +98,11 @@ pub(super) fn follow_tuples(
     if judge.has_met_older {
         judge.older_models(ops, &settled);
     }
-    Judge::new([before, state], STEPS, receipt).lifts(claims);
     let mut judge = Judge::new([before, state], FEW_STEPS, receipt);
     settle(&mut judge, ops, claims.iter_mut().filter(|it| !it.restricts));
     if !state.stores.by_id.is_empty() {
         Judge::new([before, state], STEPS, receipt).grants(ops);
         Judge::new([before, state], STEPS, receipt).offboardings(ops);
-    }
-}
-
-/// A block that is written again with an earlier expiry, or under a new condition, lets its user in
-/// at times, which no check shows now.
-fn find_shortened(
-    [before, state]: [&Overlay<'_>; 2],
-    ops: &[Op<'_>],
-    claims: &[Claim],
-    receipt: &mut Receipt,
-) {
-    let end =
-        |it: &Overlay<'_>, tuple| it.contains(tuple).then(|| it.expiry(tuple).unwrap_or(u64::MAX));
-    let replaces_terms = |tuple, (name, context)| {
-        let old = || Terms::read(&before.before, tuple).expect("the index is intact");
-        before.contains(tuple) && old() != Some(Terms::new(name, context))
-    };
-    for &Claim { change, intent, .. } in claims {
-        if let Op::WriteTuple { expires_unix_ms, condition, .. } = ops[change as usize]
-            && let Intent::Tuple { tuple, .. } = intent
-            && state.stores.labels[&tuple.to.0].can_deny
-            && ((expires_unix_ms.is_some() && end(state, tuple) < end(before, tuple))
-                || condition.is_some_and(|it| replaces_terms(tuple, it)))
-        {
-            receipt.now_allowed.push(Finding::bare(change));
-            receipt.unverified.push(change);
-        }
     }
 }
 

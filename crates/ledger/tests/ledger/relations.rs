@@ -15,6 +15,7 @@ mod lineage;
 mod lists;
 mod naive;
 mod names;
+mod proofs;
 mod random;
 mod reasons;
 mod removals;

@@ -15,8 +15,6 @@ pub struct Readers {
     pub link_targets: BTreeSet<usize>,
     /// The relations that subtract one which subtracts the tuples.
     pub lifted: BTreeSet<usize>,
-    /// Whether they give more than their own relation: another one, or a place in a userset.
-    pub give_more: bool,
 }
 
 /// One of those relations.
@@ -38,12 +36,8 @@ impl Plan {
         let mut unvisited = Vec::new();
         let mut computed_by = vec![Vec::new(); self.definitions.len()];
         let mut is_followed = vec![false; self.definitions.len()];
-        let mut is_userset = is_followed.clone();
         for (place, definition) in self.definitions.iter().enumerate() {
             for (step, negated) in signed(&definition.steps) {
-                if let Step::Userset { target, .. } | Step::Groups { target, .. } = step {
-                    is_userset[target as usize] = true;
-                }
                 let References { label: read, target } = references(step);
                 match (read, target) {
                     (None, Some(target)) => computed_by[target].push((place, negated)),
@@ -70,8 +64,6 @@ impl Plan {
                 unvisited.extend(computed.map(|&(by, negated)| (by, subtracts != negated)));
             }
         }
-        let given = readers.relations.iter().filter(|it| !it.subtracts);
-        readers.give_more = given.enumerate().any(|(nth, it)| nth > 0 || is_userset[it.definition]);
         readers
     }
 

@@ -1,15 +1,14 @@
 //! `POST /v1/changes`: makes changes, and replies once they are in force.
 
 mod sessions;
+mod verdicts;
 
 use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use inforce_api::{
-    Change, ChangesReply, HoldsReceipt, Problem, Receipt, Rights, WriteReply, WriteRequest,
-};
+use inforce_api::{Change, ChangesReply, HoldsReceipt, Problem, Rights, WriteReply, WriteRequest};
 use inforce_http::Failures;
 use inforce_index::UsualPriority;
 use inforce_ledger::Outcome;
@@ -223,7 +222,8 @@ impl Api {
         // An owner gets none for a request that goes beyond their stores.
         let redacted = rights.map_or(true, |it| it.confinement().is_some() && receipt.is_none());
         let waited_ms = arrived.elapsed().as_millis() as u64;
-        let reply = reply(WriteReply { waited_ms, ..write }, receipt, &proposal);
+        let write = WriteReply { waited_ms, ..write };
+        let reply = self.reply(write, receipt, &proposal, has_caught_up).await;
         // A node that has forgotten a receipt may have forgotten its holds.
         let is_sure = reply.receipt.is_some() && closed.is_some_and(|it| !it.is_unsure);
         let is_known = |it: &HoldsReceipt| is_sure || *it != HoldsReceipt::default();
@@ -261,15 +261,8 @@ impl Api {
             let work = move || baseline.receipt(&tried.request().changes, unix_ms);
             Some(self.questions.run(work).await?)
         };
-        let reply = reply(in_force(token, census, arrived), receipt, &proposal);
+        let reply = self.reply(in_force(token, census, arrived), receipt, &proposal, true).await;
         Ok(ChangesReply { dry_run: true, ..reply })
-    }
-}
-
-fn reply(write: WriteReply, receipt: Option<Receipt>, proposal: &Proposal) -> ChangesReply {
-    match receipt {
-        Some(receipt) => ChangesReply::with_receipt(write, receipt),
-        None => ChangesReply::without_receipt(write, proposal.may_restrict),
     }
 }
 

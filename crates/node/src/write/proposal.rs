@@ -51,7 +51,11 @@ pub(crate) struct Proposal {
     /// The deactivation that it includes, to send ahead if the rest must be staged.
     lock_out: Option<Arc<Self>>,
     /// Whether it could be a removal or a lock-out, which only a receipt can verify.
-    pub(crate) may_restrict: bool,
+    pub(crate) needs_receipt: bool,
+    /// Whether it has a `join`, which under some models can lift a block.
+    pub(crate) has_joins: bool,
+    /// Whether its sender means to lift blocks and lock-outs.
+    pub(crate) lets_in: bool,
     /// Whether the request has an idempotency key, so that a retry applies only once.
     pub(super) repeatable: bool,
     /// L6: whether an entry at an unknown, earlier position may have taken the access away for it.
@@ -76,7 +80,9 @@ impl Proposal {
             stands_alone: false,
             attempt: if is_large { Attempt::Staged } else { Attempt::First },
             lock_out: None,
-            may_restrict: false,
+            needs_receipt: false,
+            has_joins: false,
+            lets_in: false,
             repeatable: false,
             may_follow_up: false,
             may_rebind: false,
@@ -93,8 +99,9 @@ impl Proposal {
         first_sent: FirstSent,
     ) -> Self {
         let changes = || request.changes.iter();
-        let now = inforce_api::time(writer.peers.wall_clock.unix_ms());
-        let may_restrict = changes().any(|it| it.may_restrict(now));
+        let unix_ms = writer.peers.wall_clock.unix_ms();
+        let needs_receipt = changes().any(|it| Op::from(it).needs_receipt(unix_ms));
+        let has_joins = changes().any(|it| matches!(it, Change::Join { .. }));
         let locks_out = |it: &_| matches!(it, Change::Suspend { .. } | Change::RevokeAll { .. });
         let urgency = if !changes().all(Change::is_protective) {
             Lane::Ordinary
@@ -108,7 +115,16 @@ impl Proposal {
         let stands_alone = matches!(&request.changes[..], [it] if Op::from(it).stands_alone());
         let may_rebind = changes()
             .any(|it| matches!(it, Change::BindGroups { .. } | Change::DeleteStore { .. }));
-        Self { may_restrict, stands_alone, may_rebind, repeatable: true, ..proposal }
+        let lets_in = request.lets_in();
+        Self {
+            needs_receipt,
+            has_joins,
+            lets_in,
+            stands_alone,
+            may_rebind,
+            repeatable: true,
+            ..proposal
+        }
     }
 
     /// Encodes a request about the service itself. One with an idempotency key needs `first_sent`.
@@ -223,7 +239,7 @@ impl Proposal {
     }
 
     fn most_fuel(&self) -> u32 {
-        if self.may_restrict { MAX_FUEL.min(self.first_fuel() + SEARCH_FUEL) } else { MAX_FUEL }
+        if self.needs_receipt { MAX_FUEL.min(self.first_fuel() + SEARCH_FUEL) } else { MAX_FUEL }
     }
 
     fn first_fuel(&self) -> u32 {

@@ -61,18 +61,8 @@ impl Scene<'_> {
         self.all_hold(Seen::StillAllowed, &receipt.still_allowed, changes, is_allowed)?;
         self.all_hold(Seen::StillDenied, &receipt.still_denied, changes, |it| !is_allowed(it))?;
         // The others are about the state before, and the verdict's statement judges them.
-        let lifted = receipt.now_allowed.iter().filter(|it| it.check.is_some()).cloned();
-        let (in_capitals, lifted): (Vec<_>, Vec<_>) = lifted
-            .partition(|it| it.check.iter().any(|it| it.subject.contains(char::is_uppercase)));
-        for mut finding in in_capitals {
-            let check = finding.check.as_mut().expect("it has one");
-            check.subject = check.subject.to_lowercase().parse()?;
-            let mut meant = self.checks_meant(&finding, changes).into_iter();
-            ensure!(
-                meant.any(|it| self.is_gained_in_capitals(it)),
-                "{finding:?} is untrue in capitals"
-            );
-        }
+        let lifted =
+            Vec::from_iter(receipt.now_allowed.iter().filter(|it| it.check.is_some()).cloned());
         self.all_hold(Seen::NowAllowed, &lifted, changes, |it| is_allowed(it) && !was_allowed(it))
     }
 

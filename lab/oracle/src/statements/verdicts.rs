@@ -22,6 +22,9 @@ impl Scene<'_> {
             self.coverage.note(if is_model { Seen::ModelLetIn } else { Seen::RemovalLetIn });
         }
         if let [change] = changes {
+            if let Some(check) = self.spared_by_spelling(change) {
+                ensure!(!is_verified, "it is verified, and {check} is still allowed");
+            }
             let misses = self.takes_from_stranger(change, receipt.changed == 0);
             ensure!(!(is_verified && misses), "`{change}` is verified, and names nobody");
         }
@@ -37,7 +40,9 @@ impl Scene<'_> {
                 ensure!(!is_verified, "it is verified, and `{change}` names nobody");
                 self.coverage.note(Seen::OffboardedNobody);
             }
-            ensure!(!is_verified || !self.shortens_block(change), "`{change}` is verified");
+            if let Some(check) = is_verified.then(|| self.gained_by_lapse(change)).flatten() {
+                bail!("it is verified, and the end of `{change}` would allow {check}");
+            }
             if receipt.unverified.contains(&nth) {
                 let has_cause = self.has_cause(changes, nth, receipt);
                 ensure!(has_cause, "`{change}` raises a false alarm");
@@ -52,11 +57,9 @@ impl Scene<'_> {
         let before = &self.before.world;
         let gives = |change: &Change| match *change {
             Change::Leave(link) => link.above == Entity::Deactivated.plain(),
-            Change::DeleteTuple(store, tuple) => {
-                tuple.relation == Relation::Blocked && before.stores[&store].can_deny(tuple)
-            }
             Change::BindGroups { is_bound, .. } => is_bound,
             Change::Revoke(_)
+            | Change::DeleteTuple(..)
             | Change::UnsetParent(_)
             | Change::Suspend(_)
             | Change::RevokeAll(_)
@@ -85,12 +88,23 @@ impl Scene<'_> {
     }
 
     /// Whether the step has allowed a person's `check` under a spelling that no fact mentions.
-    pub(super) fn is_gained_in_capitals(&self, check: Check) -> bool {
+    fn is_gained_in_capitals(&self, check: Check) -> bool {
         let Check::Tuple(venue, question) = check else { return false };
         let allows = |it: &World| it.truth_in_capitals(venue, question) == Truth::Yes;
         self.after.world.people.contains(&check.subject().entity)
             && allows(&self.after.world)
             && !allows(&self.before.world)
+    }
+
+    /// A check that a suspension has left to a member's other spelling.
+    fn spared_by_spelling(&self, change: &Change) -> Option<Check> {
+        let Change::Suspend(name) = *change else { return None };
+        let is_member = |it| self.after.world.groups_of(it).into_iter().any(|it| name.covers(it));
+        self.after.allowed.iter().copied().find(|it| {
+            let entity = it.subject().entity;
+            matches!(it, Check::Grant(_))
+                && [entity.plain(), entity.typed()].into_iter().any(is_member)
+        })
     }
 
     /// A person's check that a lone `join` or tuple has allowed, and that subtracts one which it has denied.
@@ -109,11 +123,6 @@ impl Scene<'_> {
 
     /// A request answers for the stuck and the unheard sessions of whoever has lost access by it (L7).
     fn sessions(&self, changes: &[Change]) -> Result<()> {
-        // A tuple with a condition counts as a grant, whatever it replaces.
-        if changes.iter().any(|it| matches!(it, Change::WriteTuple(new) if new.condition.is_some()))
-        {
-            return Ok(());
-        }
         let request =
             self.product.encode(&Request { changes: changes.to_vec(), is_guarded: false });
         let ops = inforce_ledger::Request::new(&request, "root").changes;
@@ -137,7 +146,7 @@ impl Scene<'_> {
         lifted.is_some_and(|it| match it.because {
             _ if it.check.is_some() => true,
             Some(Because::Excluded { .. }) => self.may_drop_restriction(change),
-            _ => self.frees(changes, nth) || self.shortens_block(change),
+            _ => self.frees(changes, nth) || self.may_lift(change),
         }) || receipt.missed.iter().any(|it| it.change == nth)
             || (receipt.reached_nobody.contains(&nth)
                 && self.may_name_nobody(change, receipt.unchanged.contains(&nth)))
@@ -146,21 +155,6 @@ impl Scene<'_> {
                 .iter()
                 .any(|it| it.change == nth && self.may_pin_access(change, &it.store))
             || (receipt.unchecked.contains(&nth) && self.cannot_be_checked(change))
-    }
-
-    /// Whether `change` gives an expiry to a tuple that can deny, and that now ends sooner than it did,
-    /// or gives it a new condition.
-    fn shortens_block(&self, change: &Change) -> bool {
-        let Change::WriteTuple(new) = *change else { return false };
-        let [old_end, new_end] = [self.before, self.after].map(|it| {
-            let terms = it.world.stores.get(&new.store)?.tuples.get(&new.tuple)?;
-            Some(terms.expires_ms.unwrap_or(u64::MAX))
-        });
-        let old = self.before.world.stores.get(&new.store).and_then(|it| it.tuples.get(&new.tuple));
-        let is_narrowed =
-            new.condition.is_some() && old.is_some_and(|it| it.condition != new.condition);
-        (is_narrowed || (self.before.world.terms_of(new).expires_ms.is_some() && new_end < old_end))
-            && self.before.world.stores[&new.store].can_deny(new.tuple)
     }
 
     /// Whether a model of a store that is not like its newest gives anything to somebody whom `change`

@@ -45,6 +45,12 @@ impl Scene<'_> {
         {
             return true;
         }
+        if let Change::WriteTuple(new) = *change
+            && only_blocks(new.store, new.tuple)
+            && !self.is_used(new.store, new.tuple.object, false)
+        {
+            return true;
+        }
         let (subject, object) = match *change {
             Change::Revoke(grant) if is_unchanged => (Some(grant.subject.entity), None),
             Change::Leave(link) if is_unchanged => {
@@ -100,7 +106,9 @@ impl Scene<'_> {
                         .user
                         .entity()
                         .is_some_and(|it| !self.is_somebody(it) || self.is_abandoned(it))
-                        || self.is_given_up(new.tuple.object))
+                        || self.is_given_up(new.tuple.object)
+                        || (self.can_grant(new.store, new.tuple).any(|it| !it)
+                            && !self.is_used(new.store, new.tuple.object, true)))
             }
             _ => is_unchanged && !self.is_repeat(change) && !self.has_known_names(change),
         }
@@ -127,6 +135,21 @@ impl Scene<'_> {
                         && self.can_grant(store, tuple).min() == Some(true)
                 })
             })
+    }
+
+    /// Whether `store` has a tuple that leads on from `object`, or one on it that can grant, under every
+    /// model if that must be sure, and else under any.
+    fn is_used(&self, store: StoreName, object: Entity, is_sure: bool) -> bool {
+        let tuples = [self.before, self.after]
+            .into_iter()
+            .flat_map(|it| it.world.stores[&store].tuples.keys());
+        let can_grant = |it| match is_sure {
+            true => self.can_grant(store, it).min() == Some(true),
+            false => self.may_grant(store, it),
+        };
+        tuples
+            .copied()
+            .any(|it| it.user.entity() == Some(object) || (it.object == object && can_grant(it)))
     }
 
     fn may_have_held(&self, entity: Entity) -> bool {
@@ -172,7 +195,7 @@ impl Scene<'_> {
     }
 
     /// Whether such a tuple can grant, under each model of the store so far that admits it.
-    fn can_grant(&self, store: StoreName, tuple: Tuple) -> impl Iterator<Item = bool> {
+    pub(super) fn can_grant(&self, store: StoreName, tuple: Tuple) -> impl Iterator<Item = bool> {
         let label = Label::of(tuple);
         let models =
             self.moments.iter().filter_map(|it| it.world.stores.get(&store)?.models.last());

@@ -14,7 +14,7 @@ const SHOWN: usize = 10;
 const LIFTS: [&str; 3] = [
     "this lifted a block, and so gave access",
     "this let in a subject that was locked out",
-    "this may have lifted a block",
+    "this may lift a block, now or at an expiry",
 ];
 
 /// The line that says what changed, unless "in force" says it all.
@@ -99,8 +99,12 @@ fn of_changes(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {
     for what in LIFTS {
         warnings.add(what, receipt.now_allowed.iter().filter(|it| lifted(it) == what).cloned());
     }
-    let has_one_name =
-        |it: &&u32| !removes(it) || matches!(changes[**it as usize], Change::RevokeAll { .. });
+    if receipt.now_allowed.iter().any(|it| receipt.unverified.binary_search(&it.change).is_ok()) {
+        warnings.lines.push("a change that is meant to lift a block needs --lift-lockout".into());
+    }
+    let has_one_name = |it: &&u32| {
+        matches!(changes[**it as usize], Change::Suspend { .. } | Change::RevokeAll { .. })
+    };
     let nobody = "reached nobody: no person with a grant, a group or a tuple has that name";
     warnings.add(nobody, receipt.reached_nobody.iter().filter(has_one_name).map(bare));
     let unknown =

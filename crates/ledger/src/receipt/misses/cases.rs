@@ -7,7 +7,7 @@ use inforce_api::{Change, Name, Receipt};
 use inforce_index::{Edge, Relation, Space};
 use inforce_model::{Tuple, spellings};
 
-use super::{Search, Target, leaving};
+use super::{Search, Target};
 use crate::case::CaseIndex;
 use crate::case::people::is_person;
 use crate::receipt::overlay::Overlay;
@@ -91,7 +91,7 @@ impl Search<'_> {
         let folded = Vec::from_iter(spellings(target.above).map(|it| fold_case(&it).into_owned()));
         let is_same = |name: &str| folded.iter().any(|it| *it == fold_case(name));
         let mut upper = self.called(target.above);
-        upper.extend(self.neighbours(target.above, &lower, leaving, is_same));
+        upper.extend(self.neighbours(target.above, &lower, is_same));
         self.removal_between(&lower, target.verb, &upper)
     }
 

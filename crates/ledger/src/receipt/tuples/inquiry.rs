@@ -6,19 +6,19 @@ use foldhash::HashSet;
 use inforce_api::Finding;
 use inforce_index::relate::Scope;
 use inforce_index::{Edge, Id, Relation, Space};
-use inforce_model::{Leaf, Loss, Object, Reader, Readers, Tuple, User, WILDCARD};
+use inforce_model::{Leaf, Loss, Object, Reader, Readers, Tuple, User};
 
 use super::members::members;
+use super::names::Named;
 use super::pinned::Effect;
 use super::ways::Ways;
-use super::{Checked, Judge, Unchecked, check, relation_of, subjects_of, unchecked_if};
-use crate::case::people::possible_spellings;
+use super::{Checked, Judge, Unchecked, check, relation_of, unchecked_if};
 use crate::reads::from_user;
 use crate::receipt::barriers::NAMING;
 use crate::receipt::overlay::Overlay;
 use crate::receipt::spellings::MAX_CASES;
 use crate::stores::proof::spelling;
-use crate::stores::{Label, Model, Store};
+use crate::stores::{Model, Store};
 
 /// The tuples that an inquiry follows before it looks for its user's [`Ways`]. That search may take
 /// this many reads for each, and if it fails, both budgets grow by this factor.
@@ -26,12 +26,8 @@ const FOLLOWED_AT_FIRST: usize = 2;
 const READS_PER_FOLLOWED: usize = 128;
 const GROWTH: usize = 8;
 
-/// The reads for telling whether a removal that could not be checked can have lifted a block.
+/// The reads for telling whether a userset's tuple has carried a block, so that its members are worth asking.
 const BLOCK_STEPS: usize = 1_000;
-
-/// The relations whose deletion says in so many words that it unblocks. Nothing else tells a block
-/// from a permission that the model only subtracts, as `author` in `treats but not author`.
-const BLOCKS: [&str; 5] = ["banned", "barred", "blocked", "denied", "excluded"];
 
 /// One model of a store, and how a check asks for it.
 struct Venue<'a> {
@@ -52,8 +48,6 @@ pub(super) struct Inquiry<'a> {
     written: Option<Id>,
     /// No model says whether a relation that is only ever subtracted is a block, or a permission too.
     is_only_subtracted: bool,
-    /// Whether the tuple is nothing but a block, so that deleting it is meant to let its user in.
-    is_mere_block: bool,
     /// Whether to follow the tuple to other objects.
     goes_on: bool,
     /// The tuple's user, or else somebody in that userset.
@@ -174,7 +168,6 @@ impl Judge<'_> {
             // A check that is pinned to an older model may read the tuple.
             return unchecked_if(fate != Fate::Absent && store.models.len() > 1);
         };
-        let is_only_subtracted = marks.can_deny && !marks.can_grant;
         let inquiry = Inquiry {
             change,
             store,
@@ -182,11 +175,7 @@ impl Judge<'_> {
             model,
             fate,
             written: is_written.then_some(tuple.to),
-            is_only_subtracted,
-            is_mere_block: is_only_subtracted
-                && BLOCKS.contains(&spelled.relation)
-                && !readers.give_more
-                && readers.link_targets.is_empty(),
+            is_only_subtracted: marks.can_deny && !marks.can_grant,
             goes_on,
             user: spelled.user,
             is_member: false,
@@ -194,51 +183,27 @@ impl Judge<'_> {
             is_lifted: false,
             via: None,
         };
-        let followed = self.follow(inquiry, &readers, tuple, spelled).and_then(|mut progress| {
-            let is_many = spelled.user.relation.is_some() || spelled.user.is_wildcard();
-            let may_block =
-                || fate != Fate::Tombstone && (is_written || self.may_carry_block(store, tuple));
-            if progress.blocks_many || (is_many && progress.is_narrowed && may_block()) {
-                self.follow_members(inquiry, &readers, tuple, spelled)?;
-            }
-            for &target in readers.link_targets.iter().filter(|_| !is_written || marks.is_block()) {
-                progress.is_doubtful |= self.follow_link(inquiry, target, tuple, spelled)?;
-            }
-            Ok(progress)
-        });
-        let frees_rows = fate == Fate::Removed && self.may_block_rows(store, tuple);
-        if frees_rows
-            || (followed.is_err() && fate == Fate::Removed && self.may_carry_block(store, tuple))
-        {
-            self.receipt.now_allowed.push(Finding::bare(change));
+        let mut progress = self.follow(inquiry, &readers, tuple, spelled)?;
+        let is_many = spelled.user.relation.is_some() || spelled.user.is_wildcard();
+        let may_block =
+            || fate != Fate::Tombstone && (is_written || self.has_led_to_block(store, tuple));
+        if progress.blocks_many || (is_many && progress.is_narrowed && may_block()) {
+            // After a removal, this only seeks an example of who got in.
+            let followed = self.follow_members(inquiry, &readers, tuple, spelled);
+            unchecked_if(is_written && followed.is_err())?;
         }
-        unchecked_if(followed?.is_doubtful || frees_rows)
+        for &target in readers.link_targets.iter().filter(|_| !is_written || marks.is_block()) {
+            progress.is_doubtful |= self.follow_link(inquiry, target, tuple, spelled)?;
+        }
+        unchecked_if(progress.is_doubtful)
     }
 
-    /// Whether `tuple` could deny, on its own object or on one that usersets and links led to.
-    fn may_carry_block(&self, store: &Store, tuple: Edge) -> bool {
-        self.leads_to(store, tuple, |label| label.denies_at_home)
-    }
-
-    /// Whether it could deny on the application's rows, to which no stored link leads.
-    fn may_block_rows(&self, store: &Store, tuple: Edge) -> bool {
-        let stores = self.state.stores;
-        let own = stores.label_in(store, tuple.to);
-        let has_any = || {
-            let labels = &store.labels;
-            self.state.glance(labels.len() / 8);
-            labels.iter().any(|id| stores.labels[id].may_block_rows)
-        };
-        own.can_deny && has_any() && self.leads_to(store, tuple, |label| label.may_block_rows)
-    }
-
-    /// Whether tuples that can deny led from `tuple` to one whose label `is_wanted`.
-    fn leads_to(&self, store: &Store, tuple: Edge, is_wanted: fn(&Label) -> bool) -> bool {
+    fn has_led_to_block(&self, store: &Store, tuple: Edge) -> bool {
         let stores = self.state.stores;
         let before = Overlay::new(self.state.before, Some(self.state.reverse()), stores);
         before.allow_steps(BLOCK_STEPS);
         self.state.glance(16 * BLOCK_STEPS);
-        before.leads_to(store, tuple, is_wanted)
+        before.leads_to_block(store, tuple)
     }
 
     /// A link counts for each person who has `target` on its user. Returns whether that left doubt.
@@ -263,8 +228,7 @@ impl Judge<'_> {
         let new_links = Vec::from_iter(new_links.map(|it| spelling(self.state, it)));
         let mut is_doubtful = false;
         for member in members(linked, model, target, tuple.from)? {
-            let user =
-                User::parse_known(&member, &subjects_of(self.state)).map_err(|_| Unchecked)?;
+            let user = member.user();
             let is_in = |state, link: Tuple<'_>| {
                 let relation = relation_of(model, target);
                 Ok(check(state, scope, Tuple { user, relation, object: link.user.object })?.allowed)
@@ -301,8 +265,7 @@ impl Judge<'_> {
         let userset = format!("{}#{relation}", spelled.user.object.kind);
         let userset = inquiry.model.plan().definition(&userset).ok_or(Unchecked)?;
         for member in members(self.state, inquiry.model, userset, from_user(tuple).from)? {
-            let user =
-                User::parse_known(&member, &subjects_of(self.state)).map_err(|_| Unchecked)?;
+            let user = member.user();
             // Whoever is in the userset only by a tombstone fails this check, yet was blocked.
             let membership = Tuple { user, relation, object: spelled.user.object };
             if inquiry.fate == Fate::Removed
@@ -398,7 +361,7 @@ impl Judge<'_> {
                 let label = model.labels.iter().position(|&it| it == label.0);
                 let leaf = Leaf { label: label.expect("the model reads it"), via };
                 Effect::Beyond(
-                    user.to_string(),
+                    Named::of(user),
                     Loss { leaf, is_block, skips_stored, may_be_renamed },
                 )
             });
@@ -535,7 +498,6 @@ impl Judge<'_> {
         match (is_gain, checked.allowed) {
             (true, true) if may_lift && !check(self.before, scope, question)?.allowed => {
                 self.report(change, model, checked, |it| &mut it.now_allowed);
-                self.receipt.unverified.push(change);
             }
             _ if !subtracts && inquiry.is_member => {}
             _ if !subtracts && inquiry.is_only_subtracted => {
@@ -552,43 +514,9 @@ impl Judge<'_> {
                 if fate == Fate::Removed && !check(self.before, scope, question)?.allowed =>
             {
                 self.report(change, model, checked, |it| &mut it.now_allowed);
-                self.receipt.unverified.extend((!inquiry.is_mere_block).then_some(change));
-            }
-            (true, true)
-                if fate == Fate::Removed
-                    && !inquiry.is_mere_block
-                    && self.lets_in_unmentioned(inquiry, question)? =>
-            {
-                self.receipt.unverified.push(change);
             }
             (true, _) => return Ok(Some(checked)),
         }
         Ok(None)
-    }
-
-    /// Reports it, and says so, if the request has allowed `question` under a spelling of its user that no
-    /// fact mentions. That has what `user:*` gives and all her blocks, but none of her other ways in.
-    fn lets_in_unmentioned(
-        &mut self,
-        Inquiry { change, model, scope, .. }: Inquiry<'_>,
-        question: Tuple<'_>,
-    ) -> Result<bool, Unchecked> {
-        let Some(id) = self.unmentioned_spelling(question.user) else { return Ok(false) };
-        let user = User { object: Object { kind: "user", id: &id }, relation: None };
-        let question = Tuple { user, ..question };
-        let checked = check(self.state, scope, question)?;
-        let is_gain = checked.allowed && !check(self.before, scope, question)?.allowed;
-        if is_gain {
-            self.report(change, model, checked, |it| &mut it.now_allowed);
-        }
-        Ok(is_gain)
-    }
-
-    fn unmentioned_spelling(&self, User { object, .. }: User<'_>) -> Option<String> {
-        let state = self.state;
-        state.known(Space::Subject, WILDCARD)?;
-        (object.kind == "user").then_some(())?;
-        possible_spellings(state.before, object.id)
-            .find(|it| state.known(Space::Subject, it).is_none())
     }
 }

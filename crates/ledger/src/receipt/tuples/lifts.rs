@@ -1,18 +1,20 @@
-//! Finds whom a `join`, or another tuple that is no block itself, lets in past a block.
+//! Proves that no `join` or new tuple leads anybody past a block.
 //!
 //! That takes two exclusions in a row, as when the group is banned from a blocked team. Few models have
-//! those, and the search follows only the kinds of tuple that can lead through both.
+//! those, and the proof follows only the kinds of tuple that can lead through both. It fails wherever
+//! they do, whoever is in the team. A search then only seeks an example of who got in.
 
 use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
 use inforce_api::Finding;
 use inforce_index::relate::Scope;
-use inforce_index::{Edge, Id, Space};
-use inforce_model::{Object, Tuple, User};
+use inforce_index::{Edge, Id};
+use inforce_model::{Tuple, User};
 
 use super::members::members;
-use super::{Judge, Unchecked, check, relation_of, subjects_of, unchecked_if};
+use super::names::Named;
+use super::{Checked, Judge, Unchecked, check, relation_of, unchecked_if};
 use crate::reads::from_user;
 use crate::receipt::barriers::NAMING;
 use crate::receipt::claims::{Claim, Intent};
@@ -34,35 +36,42 @@ struct Site {
     definition: usize,
 }
 
-/// What a new tuple bears on.
-#[derive(Default)]
-struct Sites {
-    /// The relations that subtract it.
-    blocks: Vec<Site>,
-    /// Those that subtract one of these.
-    lifted: Vec<Site>,
+/// What a new tuple may lift for its own user, or for those who have the definition `via` on that.
+struct Lifted {
+    via: Option<usize>,
+    sites: Vec<Site>,
 }
 
+/// The changes of one request for which an example is sought.
+const EXAMPLES: usize = 100;
+
 impl<'a> Judge<'a> {
-    /// Reports each new tuple that lifts a block, or may. One that is itself a block has its own inquiry.
+    /// Reports each new tuple that may lift a block.
     pub(super) fn lifts(&mut self, claims: &[Claim]) {
         let mut venues = HashMap::default();
         let mut known = HashMap::default();
-        for &Claim { change, intent, .. } in claims.iter().filter(|it| !it.restricts) {
-            let Intent::Tuple { tuple, .. } = intent else { continue };
+        let mut unproved = Vec::new();
+        for &Claim { change, intent, .. } in claims {
+            let Intent::Tuple { tuple, is_written: true } = intent else { continue };
             if !self.state.stores.can_deny(tuple)
+                || !self.state.contains(tuple)
                 || self.receipt.unchanged.binary_search(&change).is_ok()
             {
                 continue;
             }
             let venues =
                 venues.entry(tuple.to).or_insert_with(|| self.venues(tuple.to, &mut known));
-            let mut is_judged = |it: &Rc<Venue<'_>>| self.lift(change, it, tuple).is_ok();
-            if !venues.as_ref().is_ok_and(|all| all.iter().all(&mut is_judged)) {
+            let mut is_proved =
+                |it: &Rc<Venue<'_>>| self.lifted(it, tuple).is_ok_and(|it| it.is_empty());
+            if !venues.as_ref().is_ok_and(|all| all.iter().all(&mut is_proved)) {
                 self.receipt.now_allowed.push(Finding::bare(change));
-                self.receipt.unchecked.push(change);
-                self.receipt.unverified.push(change);
+                unproved.extend((unproved.len() < EXAMPLES).then_some((change, tuple)));
             }
+        }
+        for (change, tuple) in unproved {
+            let mut venues = venues[&tuple.to].iter().flatten();
+            let example = venues.find_map(|it| self.example(change, it, tuple).ok().flatten());
+            self.receipt.now_allowed.extend(example);
         }
     }
 
@@ -89,7 +98,8 @@ impl<'a> Judge<'a> {
         Ok(venues)
     }
 
-    fn lift(&mut self, change: u32, venue: &Venue<'_>, tuple: Edge) -> Result<(), Unchecked> {
+    /// The relations that subtract one which subtracts `tuple`, by the definition that it is followed to.
+    fn lifted(&mut self, venue: &Venue<'_>, tuple: Edge) -> Result<Vec<Lifted>, Unchecked> {
         let Venue { store, model, .. } = *venue;
         let spelling = spelling(self.state, store.as_own(tuple));
         let user = spelling.tuple().user;
@@ -97,31 +107,38 @@ impl<'a> Judge<'a> {
             |relation| model.plan().definition(&format!("{}#{relation}", user.object.kind));
         let readers = self.readers(model, tuple.to, None)?.ok_or(Unchecked)?;
         let links = readers.link_targets.iter().copied().map(Some);
+        let mut lifted = Vec::new();
         for via in [user.relation.and_then(userset)].into_iter().chain(links) {
             let sites = self.sites(venue, tuple, via)?;
-            if sites.lifted.is_empty() {
-                continue;
-            }
-            unchecked_if(user.is_wildcard())?;
+            lifted.extend((!sites.is_empty()).then_some(Lifted { via, sites }));
+        }
+        Ok(lifted)
+    }
+
+    fn example(
+        &mut self,
+        change: u32,
+        venue: &Venue<'_>,
+        tuple: Edge,
+    ) -> Result<Option<Finding>, Unchecked> {
+        let Venue { store, model, .. } = *venue;
+        let stores = self.state.stores;
+        let spelling = spelling(self.state, store.as_own(tuple));
+        for Lifted { via, sites } in self.lifted(venue, tuple)? {
             let people = match via {
                 Some(via) => members(self.state, model, via, from_user(tuple).from)?,
-                None if !model.can_name(user.object) => continue,
-                None => [user.to_string()].into(),
+                None => [Named::of(spelling.tuple().user)].into(),
             };
             for person in &people {
-                let user =
-                    User::parse_known(person, &subjects_of(self.state)).map_err(|_| Unchecked)?;
-                if let Some(finding) = self.gain(change, venue, &sites, user)? {
-                    let are_several = self.state.stores.readers(tuple.to).nth(1).is_some();
+                if let Some(finding) = self.gain(change, venue, &sites, person.user())? {
+                    let are_several = stores.readers(tuple.to).nth(1).is_some();
                     let names_store = are_several && finding.check.is_some();
-                    let store = names_store.then(|| self.state.stores.name_for(store));
-                    self.receipt.now_allowed.push(Finding { store, ..finding });
-                    self.receipt.unverified.push(change);
-                    return Ok(());
+                    let store = names_store.then(|| stores.name_for(store));
+                    return Ok(Some(Finding { store, ..finding }));
                 }
             }
         }
-        unchecked_if(self.is_exhausted())
+        Ok(None)
     }
 
     /// It fails if the application's rows may have further ones.
@@ -130,10 +147,10 @@ impl<'a> Judge<'a> {
         Venue { store, model, lifting }: &Venue<'_>,
         tuple: Edge,
         via: Option<usize>,
-    ) -> Result<Sites, Unchecked> {
+    ) -> Result<Vec<Site>, Unchecked> {
         let state = self.state;
         let leaves = self.leaves(model);
-        let mut sites = Sites::default();
+        let mut sites = Vec::new();
         let mut seen = HashSet::default();
         let mut unvisited = vec![(tuple, via, false)];
         while let Some((tuple, via, was_subtracted)) = unvisited.pop() {
@@ -144,13 +161,9 @@ impl<'a> Judge<'a> {
                 let definition = reader.definition;
                 let subtracts = was_subtracted != reader.subtracts;
                 if !subtracts && (was_subtracted || readers.lifted.contains(&definition)) {
-                    sites.lifted.push(Site { tuple, definition });
+                    sites.push(Site { tuple, definition });
                 }
-                if !seen.insert((object, definition, subtracts)) {
-                    continue;
-                }
-                sites.blocks.extend(subtracts.then_some(Site { tuple, definition }));
-                if !reader.is_followed {
+                if !reader.is_followed || !seen.insert((object, definition, subtracts)) {
                     continue;
                 }
                 let leads_on = |label: &Id| match subtracts {
@@ -171,57 +184,25 @@ impl<'a> Judge<'a> {
         unchecked_if(state.is_exhausted()).map(|()| sites)
     }
 
-    /// A lifted relation that some spelling of `person` has gained, if a block had reached her.
+    /// One of the `sites` that `user` has gained, and from which a block had kept her.
     fn gain(
         &mut self,
         change: u32,
         &Venue { store, model, .. }: &Venue<'_>,
-        sites: &Sites,
-        person: User<'_>,
+        sites: &[Site],
+        user: User<'_>,
     ) -> Result<Option<Finding>, Unchecked> {
         let Self { state, before, .. } = *self;
         let scope = Scope::new(&store.id);
-        let own = state.known(Space::Subject, &person.object.subject());
-        let others = own.into_iter().flat_map(|it| state.other_spellings(it));
-        let others = others.map(|it| state.name(Space::Subject, it));
-        // No check can name the subject `user:ana`.
-        let others = Vec::from_iter(others.filter(|it| !it.contains(':')));
-        let ids = [person.object.id].into_iter().chain(others.iter().map(String::as_str));
-        let users = ids.map(|id| User { object: Object { id, ..person.object }, relation: None });
-        let users = Vec::from_iter(users);
-        let has_lost_block = || {
-            for Site { tuple, definition } in &sites.blocks {
-                let spelling = spelling(state, store.as_own(*tuple));
-                let relation = relation_of(model, *definition);
-                for &user in &users {
-                    let question = Tuple { user, relation, ..spelling.tuple() };
-                    if check(before, scope, question)?.allowed
-                        && !check(state, scope, question)?.allowed
-                    {
-                        return Ok(true);
-                    }
-                }
-            }
-            Ok(false)
-        };
-        let mut has_lost = None;
-        for Site { tuple, definition } in &sites.lifted {
+        for Site { tuple, definition } in sites {
+            unchecked_if(self.is_exhausted())?;
             let spelling = spelling(state, store.as_own(*tuple));
             let relation = relation_of(model, *definition);
-            for &user in &users {
-                unchecked_if(self.is_exhausted())?;
-                let question = Tuple { user, relation, ..spelling.tuple() };
-                let now = check(state, scope, question)?;
-                if !now.allowed {
-                    continue;
-                }
-                let then = check(before, scope, question)?;
-                if !then.allowed
-                    && (then.prover.is_excluded()
-                        || *has_lost.insert(has_lost.map_or_else(has_lost_block, Ok)?))
-                {
-                    return Ok(Some(self.finding(change, model, now)));
-                }
+            let question = Tuple { user, relation, ..spelling.tuple() };
+            let now = check(state, scope, question)?;
+            let was_blocked = |then: Checked<'_>| !then.allowed && then.prover.is_excluded();
+            if now.allowed && was_blocked(check(before, scope, question)?) {
+                return Ok(Some(self.finding(change, model, now)));
             }
         }
         Ok(None)

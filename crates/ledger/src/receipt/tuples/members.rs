@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use foldhash::HashSet;
 use inforce_index::{Edge, Id, Relation};
 
+use super::names::Named;
 use super::{Unchecked, unchecked_if};
 use crate::reads::from_user;
 use crate::receipt::overlay::Overlay;
@@ -18,7 +19,7 @@ pub(super) fn members(
     model: &Model,
     definition: usize,
     object: Id,
-) -> Result<BTreeSet<String>, Unchecked> {
+) -> Result<BTreeSet<Named>, Unchecked> {
     state.glance(model.json().len());
     unchecked_if(state.is_exhausted())?;
     let labels = walk::labels_below(model.plan(), definition as u32);
@@ -35,7 +36,7 @@ pub(super) fn members(
             let user = spelling.tuple().user;
             unchecked_if(user.is_wildcard())?;
             let is_member = user.relation.is_none() && model.can_name(user.object);
-            members.extend(is_member.then(|| user.to_string()));
+            members.extend(is_member.then(|| Named::of(user)));
             // Every label that a model follows as a link has a mirror.
             let leads_on = user.relation.is_some() || marks.mirror != Mirror::None;
             unvisited.extend(Some(from_user(tuple).from).filter(|&it| leads_on && seen.insert(it)));

@@ -10,13 +10,14 @@ use std::mem;
 use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
-use inforce_api::{TypedId, Unseen, WriteVerdict};
+use inforce_api::{Finding, TypedId, Unseen, WriteVerdict};
 use inforce_index::relate::{self, Scope, Stop, Unanswerable};
 use inforce_index::{Id, Space};
 use inforce_model::{Loss, Object, Suspect, Tuple, User};
 
+use super::names::{Asked, Named};
 use super::ways::objects_for;
-use super::{Judge, Unchecked, relation_of, subjects_of, unchecked_if};
+use super::{Judge, Unchecked, relation_of, unchecked_if};
 use crate::Op;
 use crate::receipt::claims::Intent;
 use crate::receipt::overlay::Overlay;
@@ -38,11 +39,11 @@ pub(super) struct Achieved {
 
 pub(super) enum Effect {
     /// This user lacks this relation on this object, perhaps by a new block of this label.
-    Denial([String; 3], Option<Id>),
+    Denial(Asked, Option<Id>),
     /// The same for a relation that may be just a block, and so counts only under its own name.
-    Lapse([String; 3]),
+    Lapse(Asked),
     /// This user has lost relations on objects that were not checked one by one.
-    Beyond(String, Loss),
+    Beyond(Named, Loss),
 }
 
 /// What a receipt has found out about older models, by their numbers.
@@ -55,23 +56,26 @@ struct Comparisons {
 
 impl Effect {
     pub(super) fn denial(question: Tuple<'_>, block: Option<Id>) -> Self {
-        Self::Denial(names_of(question), block)
+        Self::Denial(Asked::of(question), block)
     }
 
     pub(super) fn lapse(question: Tuple<'_>) -> Self {
-        Self::Lapse(names_of(question))
+        Self::Lapse(Asked::of(question))
     }
 }
 
-fn names_of(Tuple { user, relation, object }: Tuple<'_>) -> [String; 3] {
-    [user.to_string(), relation.to_owned(), object.to_string()]
-}
-
-fn question_of<'q>(
+/// The models of `store`, newest first, without each that is like the next. An application may write the
+/// same model whenever it starts. Once the steps are used up, none is left out.
+pub(super) fn distinct_models<'s>(
     state: &Overlay<'_>,
-    [user, relation, object]: &'q [String; 3],
-) -> Result<Tuple<'q>, Unchecked> {
-    Tuple::parse_known([user, relation, object], &subjects_of(state)).map_err(|_| Unchecked)
+    store: &'s Store,
+) -> impl Iterator<Item = &'s Model> {
+    let pairs = store.models().zip(store.models().skip(1));
+    let older = pairs.filter(|(next, model)| {
+        state.glance(model.json().len() / 256);
+        state.is_exhausted() || next.json() != model.json()
+    });
+    store.model(None).into_iter().chain(older.map(|(_, model)| model))
 }
 
 impl Judge<'_> {
@@ -100,17 +104,14 @@ impl Judge<'_> {
             self.has_met_older |= store.models.len() > 1;
             return store.model(None).map_or(Ok(()), |model| judge(self, newest, model));
         }
-        // An application may write the same model whenever it starts.
-        let pairs = store.models().zip(store.models().skip(1));
-        for (next, model) in pairs {
-            self.state.glance(model.json().len() / 256);
-            if !self.is_exhausted() && next.json() == model.json() {
-                continue;
-            }
+        for model in distinct_models(self.state, store).skip(1) {
             let receipt = mem::take(self.receipt);
             let judged = judge(self, Scope { model: Some(&model.id), ..newest }, model);
-            let verdict = mem::replace(self.receipt, receipt).verdict();
-            if judged.is_err() || verdict != WriteVerdict::Verified || self.is_exhausted() {
+            let found = mem::replace(self.receipt, receipt);
+            self.receipt
+                .now_allowed
+                .extend(found.now_allowed.first().map(|_| Finding::bare(change)));
+            if judged.is_err() || found.verdict() != WriteVerdict::Verified || self.is_exhausted() {
                 let store = self.state.stores.name_for(store);
                 let model = Some(model.id());
                 self.receipt.note_unseen(Unseen { change, store, supplied: None, model });
@@ -135,17 +136,15 @@ impl Judge<'_> {
             if !spoilt.contains(change) {
                 let store = &self.state.stores.by_id[store];
                 _ = self.under_models(*change, store, |judge, scope, model| match effect {
-                    Effect::Denial(names, block) => {
-                        judge.denies(known, scope, model, names, *block)
+                    Effect::Denial(asked, block) => {
+                        judge.denies(known, scope, model, asked.question(), *block)
                     }
-                    Effect::Lapse(names) => {
-                        judge.agrees(scope, question_of(judge.state, names)?, true)
-                    }
+                    Effect::Lapse(asked) => judge.agrees(scope, asked.question(), true),
                     Effect::Beyond(user, loss) => {
                         let suspects = judge.suspects(known, store, model, *loss)?;
-                        suspects
-                            .iter()
-                            .try_for_each(|&it| judge.lacks_everywhere(store, model, user, it))
+                        suspects.iter().try_for_each(|&it| {
+                            judge.lacks_everywhere(store, model, user.user(), it)
+                        })
                     }
                 });
             }
@@ -163,10 +162,9 @@ impl Judge<'_> {
         known: &mut Comparisons,
         scope: Scope<'_>,
         older: &Model,
-        names: &[String; 3],
+        question: Tuple<'_>,
         block: Option<Id>,
     ) -> Result<(), Unchecked> {
-        let question = question_of(self.state, names)?;
         let kind = question.object.kind;
         let name = format!("{kind}#{}", question.relation);
         self.compile(older)?;
@@ -247,11 +245,10 @@ impl Judge<'_> {
         &mut self,
         store: &Store,
         older: &Model,
-        user: &str,
+        user: User<'_>,
         suspect: Suspect,
     ) -> Result<(), Unchecked> {
         let Suspect { definition, must_deny } = suspect;
-        let user = User::parse_known(user, &subjects_of(self.state)).map_err(|_| Unchecked)?;
         unchecked_if(self.below(older, definition)?.has_rows)?;
         let must_deny = must_deny || self.leaves(store.model(None).ok_or(Unchecked)?).is_some();
         let pinned = Scope { model: Some(&older.id), ..Scope::new(&store.id) };

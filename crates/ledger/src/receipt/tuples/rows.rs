@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use foldhash::{HashMap, HashSet};
-use inforce_api::{Finding, TypedId, Unseen};
+use inforce_api::{TypedId, Unseen};
 use inforce_index::relate;
 use inforce_index::{Edge, Id, Space};
 use inforce_model::{Leaf, Object, Readers, Tuple, WILDCARD};
@@ -105,15 +105,6 @@ impl<'a> Judge<'a> {
                     let subtracts = reader.subtracts != cause.subtracts;
                     let effect = Effect { definition: reader.definition, subtracts, behind };
                     unvisited.extend((reader.is_followed && seen.insert(effect)).then_some(effect));
-                    // A block has taken the user out of something that a row may block.
-                    if behind.is_some()
-                        && inquiry.takes(true)
-                        && cause.subtracts
-                        && reader.subtracts
-                    {
-                        self.receipt.now_allowed.push(Finding::bare(change));
-                        return Err(Unchecked);
-                    }
                     let Some(supplied) = behind.filter(|_| inquiry.takes(subtracts)) else {
                         continue;
                     };

@@ -67,6 +67,14 @@ fn expect_stranger(node: &mut Node, line: &str) {
     assert_eq!((receipt.reached_nobody, receipt.missed), (vec![0], Vec::new()), "{line}");
 }
 
+/// Nothing spoils its verdict but that it leads to a block.
+#[track_caller]
+fn expect_lift(node: &mut Node, line: &str) -> Receipt {
+    let receipt = expect(node, line, Unverified);
+    assert_eq!(receipt.unverified, receipt.waivable, "{line}");
+    receipt
+}
+
 fn admit(node: &mut Node, ward: u32, charts: u32) {
     node.write((0..charts).map(|n| format!("ward:{ward} ward chart:{ward}-{n}"))).unwrap();
 }
@@ -96,14 +104,8 @@ fn a_removal_that_misses_names_the_change_that_was_meant_and_a_repeat_does_not()
     let facts = ["grant Pat.Lee read records", "join pat nurses", "set_parent scan/7 radiology"];
     for (sent, meant) in [
         ("revoke pat.lee read records", "revoke Pat.Lee read records"),
-        ("revoke Pat.Lee raed records", "revoke Pat.Lee read records"),
-        ("revoke Pat.Lee read record", "revoke Pat.Lee read records"),
-        ("leave patt nurses", "leave pat nurses"),
-        ("leave pat nurse", "leave pat nurses"),
         ("leave Pat Nurses", "leave pat nurses"),
         ("revoke pat member nurses", "leave pat nurses"),
-        ("unset_parent scna/7 radiology", "unset_parent scan/7 radiology"),
-        ("s delete_tuple user:anna treats chart:1", "s delete_tuple user:ana treats chart:1"),
         ("other delete_tuple user:ana treats chart:1", "s delete_tuple user:ana treats chart:1"),
         ("leave ana group/night", "s delete_tuple user:ana member group:night"),
         ("leave user:ana group:night", "s delete_tuple user:ana member group:night"),
@@ -114,6 +116,16 @@ fn a_removal_that_misses_names_the_change_that_was_meant_and_a_repeat_does_not()
         let receipt = expect(&mut node, sent, Unverified);
         assert_eq!(json!(receipt.missed), json!([{"change": 0, "meant": parse(meant)}]), "{sent}");
         assert_eq!([(); 2].map(|()| expect(&mut node, meant, Verified).changed), [1, 0]);
+    }
+    for typo in [
+        "revoke Pat.Lee raed records",
+        "revoke Pat.Lee read record",
+        "leave patt nurses",
+        "leave pat nurse",
+        "unset_parent scna/7 radiology",
+        "s delete_tuple user:anna treats chart:1",
+    ] {
+        expect_stranger(&mut hospital(&tuples, &facts), typo);
     }
 }
 
@@ -127,21 +139,22 @@ fn a_removal_misses_by_a_type_a_domain_an_accent_or_the_order_of_its_names() {
         "grant zoë read ward/4",
     ];
     for (sent, meant) in [
-        ("leave ana nurses", "leave ana group/nurses"),
-        ("revoke ana read 4", "revoke ana read ward/4"),
-        ("revoke Bo read ward/4", "revoke bo@h.example read ward/4"),
-        ("revoke ana@h.example read ward/4", "revoke ana read ward/4"),
         ("revoke zoe\u{308} read ward/4", "revoke zoë read ward/4"),
         ("revoke ana ward/4 read", "revoke ana read ward/4"),
-        (
-            "s delete_tuple user:cy treats chart:1",
-            "s delete_tuple user:cy@h.example treats chart:1",
-        ),
     ] {
         let mut node = hospital(&tuples, &facts);
         let receipt = expect(&mut node, sent, Unverified);
         assert_eq!(json!(receipt.missed), json!([{"change": 0, "meant": parse(meant)}]), "{sent}");
         assert_eq!([(); 2].map(|()| expect(&mut node, meant, Verified).changed), [1, 0]);
+    }
+    for partial in [
+        "leave ana nurses",
+        "revoke ana read 4",
+        "revoke Bo read ward/4",
+        "revoke ana@h.example read ward/4",
+        "s delete_tuple user:cy treats chart:1",
+    ] {
+        expect_stranger(&mut hospital(&tuples, &facts), partial);
     }
     for another in [
         "leave ana team/nurses",
@@ -199,7 +212,7 @@ fn a_change_misses_by_its_case_although_both_cases_are_in_use() {
 #[test]
 fn another_case_that_has_nothing_to_lose_spoils_no_verdict() {
     let mut node = hospital_in_two_cases();
-    node.write(["user:P7 blocked chart:7"]).unwrap();
+    node.write(["user:P7 blocked chart:7", "user:gus treats chart:8"]).unwrap();
     for line in [
         "revoke cy read other",
         "revoke gus read ward/a",
@@ -225,23 +238,20 @@ fn hospital_with_groups() -> Node {
 }
 
 #[test]
-fn a_slip_is_noticed_however_far_the_name_that_was_meant() {
-    for (sent, meant) in [
-        ("revoke anna read chart", "revoke ana read chart"),
-        ("revoke ana read chrt", "revoke ana read chart"),
-        ("revoke ana raed chart", "revoke ana read chart"),
-        ("revoke gus.le read chrt", "revoke gus.lee read chart"),
-        ("leave anna nurse", "leave ana nurses"),
-        ("s delete_tuple user:cyrl treats chart:2", "s delete_tuple user:cyril treats chart:2"),
-        ("s write_tuple user:anna blocked chart:1", "s write_tuple user:ana blocked chart:1"),
-        ("s write_tuple user:anna blocked chart:9", "s write_tuple user:ana blocked chart:9"),
-        (
-            "s write_tuple user:ana blocked chart:Smith",
-            "s write_tuple user:ana blocked chart:smith",
-        ),
+fn a_slip_is_unverified_however_far_the_name_that_was_meant() {
+    for line in [
+        "revoke anna read chart",
+        "revoke ana read chrt",
+        "revoke ana raed chart",
+        "revoke gus.le read chrt",
+        "leave anna nurse",
+        "s delete_tuple user:cyrl treats chart:2",
+        "s write_tuple user:anna blocked chart:1",
+        "s write_tuple user:anna blocked chart:9",
+        "s write_tuple user:ana blocked chart:Smith",
+        "s write_tuple user:ana blocked chart:11",
     ] {
-        let receipt = expect(&mut hospital_with_groups(), sent, Unverified);
-        assert_eq!(json!(receipt.missed), json!([{"change": 0, "meant": parse(meant)}]), "{sent}");
+        expect_stranger(&mut hospital_with_groups(), line);
     }
 }
 
@@ -261,7 +271,7 @@ fn a_stranger_is_unverified_without_a_guess_and_a_repeat_is_verified() {
         let mut node = hospital_with_groups();
         (0..2).for_each(|_| expect_stranger(&mut node, line));
     }
-    for line in ["revoke gus.lee read chart", "s write_tuple user:ana blocked chart:11"] {
+    for line in ["revoke gus.lee read chart", "s write_tuple user:ana blocked chart:1"] {
         let mut node = hospital_with_groups();
         expect(&mut node, line, Verified);
         assert_eq!(expect(&mut node, line, Verified).changed, 0);
@@ -303,7 +313,7 @@ fn a_plain_change_is_judged_in_the_stores_that_answer_its_check() {
 }
 
 #[test]
-fn only_a_change_that_says_so_lets_anybody_in_and_stays_verified() {
+fn only_a_resume_lets_anybody_in_and_stays_verified() {
     let tuples = [
         "user:ana treats chart:1",
         "user:ana member group:agency",
@@ -316,12 +326,12 @@ fn only_a_change_that_says_so_lets_anybody_in_and_stays_verified() {
         ("s delete_tuple user:ana member group:agency", Unverified, 1),
         ("leave pat days", Unverified, 1),
         ("leave days firm", Unverified, 1),
-        ("s delete_tuple user:bo blocked chart:1", Verified, 1),
+        ("s delete_tuple user:bo blocked chart:1", Unverified, 1),
         ("resume firm", Verified, 0),
         ("suspend pat; leave pat days", Verified, 0),
     ] {
         let receipt = expect(&mut hospital(&tuples, &facts), line, verdict);
-        assert_eq!(receipt.now_allowed.len(), findings, "{line}");
+        assert_eq!([receipt.now_allowed.len(), receipt.waivable.len()], [findings; 2], "{line}");
     }
 }
 
@@ -409,20 +419,26 @@ fn leaving_a_ward_of_100_000_charts_reports_just_what_is_left_or_lifted() {
     admit(&mut node, 4, 100_000);
     admit(&mut node, 5, 5_000);
     node.write(["user:kept treats chart:4-99999", "user:freed treats chart:x"]).unwrap();
-    node.write(["group:nurses#member blocked chart:x"]).unwrap();
-    for (user, verdict) in
-        [("bo", Verified), ("moved", Verified), ("kept", AccessRemains), ("freed", Unverified)]
-    {
+    node.write(["group:porters#member blocked chart:x"]).unwrap();
+    for (user, verdict) in [("bo", Verified), ("moved", Verified), ("kept", AccessRemains)] {
         let tuple = format!("user:{user} member group:night");
         node.write([&tuple]).unwrap();
         let receipt = expect(&mut node, &format!("s delete_tuple {tuple}"), verdict);
         assert_eq!(receipt.unchecked, [0; 0], "{user}");
-        assert_eq!(receipt.now_allowed.is_empty(), user != "freed", "{user}");
+        assert_eq!(receipt.now_allowed, [], "{user}");
     }
     let shift = Vec::from_iter((0..500).map(|n| format!("user:{n} member group:night")));
     node.write(&shift).unwrap();
     let receipt = node.receipt(shift.iter().map(|it| change("delete_tuple", it)).collect());
     assert_eq!(receipt.verdict(), Verified);
+
+    node.write(["group:nurses#member blocked chart:x"]).unwrap();
+    for user in ["bo", "freed"] {
+        let tuple = format!("user:{user} member group:night");
+        node.write([&tuple]).unwrap();
+        let receipt = expect_lift(&mut node, &format!("s delete_tuple {tuple}"));
+        assert_eq!(receipt.now_allowed[0].check.is_some(), user == "freed", "{user}");
+    }
 }
 
 #[test]
@@ -450,16 +466,20 @@ fn a_link_is_judged_for_each_person_whom_it_reaches() {
     let [admit, discharge] =
         ["write", "delete"].map(|it| format!("s {it}_tuple ward:4 ward chart:1"));
     let transfer = format!("{discharge}; s write_tuple ward:5 ward chart:1");
+    let staff = ["user:bo member group:nurses", "group:nurses#member staff ward:4"];
     for (more, line, verdict) in [
         ("user:bo treats chart:2", &discharge, Verified),
         ("user:bo treats chart:1", &discharge, AccessRemains),
-        ("user:cy treats chart:1", &discharge, Unverified),
         ("user:bo staff ward:5", &transfer, Verified),
     ] {
-        let staff = ["user:bo member group:nurses", "group:nurses#member staff ward:4"];
-        let mut node = hospital(&[staff[0], staff[1], "user:cy banned ward:4", more], &[]);
+        let mut node = hospital(&[staff[0], staff[1], "user:cy banned ward:9", more], &[]);
         expect(&mut node, &admit, Verified);
         assert_eq!(expect(&mut node, line, verdict).unchecked, [0; 0]);
+    }
+    for (more, gets_in) in [("user:cy treats chart:1", true), ("user:cy treats chart:2", false)] {
+        let mut node = hospital(&[staff[0], staff[1], "user:cy banned ward:4", more], &[]);
+        expect(&mut node, &admit, Verified);
+        assert_eq!(expect_lift(&mut node, &discharge).now_allowed[0].check.is_some(), gets_in);
     }
 }
 

@@ -102,7 +102,10 @@ fn a_model_is_judged_even_if_its_store_has_nothing_but_rows() {
 
 #[test]
 fn a_name_that_has_lost_everything_is_still_somebody_after_a_restart_and_a_mistake_is_not() {
-    let mut node = clinic(&[], &["user:n12 treats chart:1"]);
+    let mut node = clinic(
+        &[],
+        &["user:n12 treats chart:1", "user:bo treats chart:1", "user:bo treats chart:2"],
+    );
     for _ in 0..2 {
         assert!(is_verified(&mut node, change("delete_tuple", "user:n12 treats chart:1")));
         node.restart();
@@ -194,7 +197,7 @@ fn a_supplied_link_hides_no_access_that_a_removal_leaves() {
 }
 
 #[test]
-fn a_removal_names_an_older_model_only_if_that_leaves_access_or_gives_it() {
+fn a_removal_names_an_older_model_only_if_that_leaves_access() {
     for (line, spoils) in [
         ("chart#reader: treats", false),
         ("chart#reader: nurse/ward", false),
@@ -210,7 +213,9 @@ fn a_removal_names_an_older_model_only_if_that_leaves_access_or_gives_it() {
         let receipt = node.receipt(json!([change("delete_tuple", "user:ana treats chart:1")]));
         assert_eq!(receipt.verdict(), if spoils { Unverified } else { Verified }, "{line}");
         let named = receipt.unseen.first().and_then(|it| it.model.as_deref());
-        assert_eq!(named, spoils.then_some(&*older), "{line}");
+        let lifts = line.contains("but");
+        assert_eq!(named, (spoils && !lifts).then_some(&*older), "{line}");
+        assert_eq!(receipt.now_allowed.len(), usize::from(lifts), "{line}");
     }
 }
 
@@ -266,8 +271,7 @@ fn deleting_a_permission_that_the_model_only_subtracts_is_unverified() {
 
 /// Here `excluded` is a permission too, such as to be let off night duty.
 #[test]
-#[should_panic(expected = "the relation's name has decided the verdict")]
-fn known_issue_deleting_a_permission_that_is_named_like_a_block_is_verified() {
+fn deleting_a_permission_that_is_named_like_a_block_is_unverified() {
     let [author, excluded] = ["author", "excluded"].map(|relation| {
         let rules =
             [format!("chart#{relation}: [user]"), format!("chart#signer: treats but {relation}")];
@@ -277,7 +281,7 @@ fn known_issue_deleting_a_permission_that_is_named_like_a_block_is_verified() {
         assert_eq!(node.check("user:ana signer chart:1"), Ok(true));
         passes
     });
-    assert_eq!(author, excluded, "the relation's name has decided the verdict");
+    assert_eq!([author, excluded], [false; 2]);
 }
 
 #[test]

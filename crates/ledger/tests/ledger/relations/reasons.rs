@@ -162,7 +162,7 @@ fn a_receipt_says_what_a_tuple_left_as_it_was_and_what_its_removal_gave() {
     node.write(["group:ward#member blocked patient:2"]).unwrap();
     let found = node.warnings(json!({"op": "revoke_all", "subject": "ana"}));
     assert_eq!(found, ["allowed user:* clinician patient:1"]);
-    assert_eq!(node.warnings(delete("user:ana member group:ward")), [""; 0]);
+    assert_eq!(node.warnings(delete("user:ana member group:ward")), ["lifted ?"]);
     node.send(json!([{"op": "suspend", "subject": "ana"}])).unwrap();
     assert_eq!(node.warnings(write(treats)), ["denied ana is suspended"]);
 }
@@ -296,7 +296,7 @@ fn a_receipt_is_not_silent_about_a_permission_that_another_relation_subtracts() 
     let changes = json!([revoke_all("ana"), delete("user:bo viewer doc:2")]);
     assert_eq!(node.receipt(changes).unchecked, [0, 1]);
     assert_eq!(node.check("user:ana viewer doc:1"), Ok(false));
-    assert_eq!(node.warnings(delete("user:ana viewer doc:1")), [""; 0]);
+    assert_eq!(node.warnings(delete("user:ana viewer doc:1")), ["lifted ?"]);
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn a_block_or_its_end_is_judged_for_every_spelling_of_its_user() {
                 (Unverified, true),
             ),
             (&[treats, &listed], "write_tuple", &banned, (Verified, true)),
-            (&[treats, &on_chart], "delete_tuple", &on_chart, (Verified, true)),
+            (&[treats, &on_chart], "delete_tuple", &on_chart, (Unverified, true)),
             (&[owns, &listed], "write_tuple", team, (AccessRemains, true)),
             (&[owns, link], "write_tuple", &on_ward, (AccessRemains, true)),
             (&[owns], "write_tuple", &on_chart, (AccessRemains, true)),
@@ -88,15 +88,15 @@ fn what_may_lift_a_block_on_rows_is_unverified() {
 }
 
 #[test]
-fn a_block_whose_time_has_passed_is_unverified() {
+fn a_block_for_a_time_needs_the_waiver_and_none_verifies_one_whose_time_has_passed() {
     let mut node = clinic(&Model::parse(&CLINIC).json(), &["user:ana treats chart:1"]);
     node.now_ms += 2_000;
-    for (end, expected) in
-        [(node.now_ms - 1_000, (Unverified, true)), (node.now_ms + 1_000, (Verified, false))]
-    {
+    for (end, has_passed) in [(node.now_ms - 1_000, true), (node.now_ms + 1_000, false)] {
         let mut block = change("write_tuple", "user:ana blocked chart:1");
         block["expires_at"] = json!(time(end));
-        assert_eq!(outcome(&mut node, block), expected);
+        let receipt = node.receipt(json!([block]));
+        assert_eq!((receipt.verdict(), receipt.waivable.is_empty()), (Unverified, has_passed));
+        assert_eq!(node.check("user:ana reader chart:1"), Ok(has_passed));
     }
 }
 
@@ -170,17 +170,28 @@ fn joining_what_is_banned_from_a_blocked_team_is_unverified() {
 }
 
 #[test]
-fn a_join_that_gives_access_is_verified_unless_it_also_lifts_a_block() {
+fn a_join_that_gives_access_is_verified_unless_it_leads_past_a_block() {
     let treats = "group:locums#member treats chart:1";
     let cases: [(&[&str], _); 4] = [
-        (&[treats], (Verified, true)),
-        (&[treats, "user:ana listed team:1"], (Unverified, true)),
-        (&["user:ana listed team:1"], (Verified, false)),
-        (&["user:ana owner chart:1", "group:locums#member blocked chart:1"], (Verified, true)),
+        (&[treats], true),
+        (&[treats, "user:ana listed team:1"], true),
+        (&["user:ana listed team:1"], false),
+        (&["user:ana owner chart:1", "group:locums#member blocked chart:1"], true),
     ];
-    for (tuples, expected) in cases {
+    for (tuples, reads) in cases {
         let mut node = clinic_with_groups(tuples);
-        assert_eq!(outcome(&mut node, join("ana", "group/locums")), expected, "{tuples:?}");
+        assert_eq!(
+            outcome(&mut node, join("ana", "group/locums")),
+            (Unverified, reads),
+            "{tuples:?}"
+        );
+        let mut node = clinic_with_groups(tuples);
+        node.send(json!([change("delete_tuple", "team:1#member blocked chart:1")])).unwrap();
+        assert_eq!(
+            outcome(&mut node, join("ana", "group/locums")),
+            (Verified, reads),
+            "{tuples:?}"
+        );
     }
 }
 
@@ -233,18 +244,17 @@ fn whatever_leads_to_a_suspension_or_a_block_answers_for_open_sessions() {
 }
 
 #[test]
-#[should_panic(expected = "it would be verified for a caller without `read`")]
-fn known_issue_a_join_that_lifts_a_block_is_verified_without_a_receipt() {
+fn without_a_receipt_a_join_is_in_doubt_only_while_a_bound_model_subtracts_a_membership_twice() {
     let mut node = clinic_with_groups(&["user:ana treats chart:1", "user:ana listed team:1"]);
-    let request = join("ana", "group/locums");
-    assert_eq!(outcome(&mut node, request.clone()), (Unverified, true));
-    let change: inforce_api::Change = serde_json::from_value(request).unwrap();
-    assert!(change.may_restrict(time(0)), "it would be verified for a caller without `read`");
+    assert_eq!(outcome(&mut node, join("ana", "group/locums")), (Unverified, true));
+    assert!(node.ledger.pin().joins_may_lift_blocks());
+    let once = ["group#member: [user,group#member]", "chart#blocked: [team#member,group#member]"];
+    node.model(&Model::parse(&[&CLINIC[..], &once].concat()).json()).unwrap();
+    assert!(!node.ledger.pin().joins_may_lift_blocks());
 }
 
 #[test]
-#[should_panic(expected = "an unheard server would not spoil the verdict")]
-fn known_issue_a_new_condition_puts_no_session_at_stake() {
+fn a_new_condition_puts_sessions_at_stake() {
     let mut node =
         clinic(&model_with_shifts(), &["user:ana listed team:1", "team:1#member treats chart:1"]);
     let mut write = change("write_tuple", "user:ana listed team:1");

@@ -50,20 +50,19 @@ fn deleting_a_kind_of_tuple_that_the_store_lacks_still_checks_the_access() {
 }
 
 #[test]
-fn a_lifted_block_names_a_member_or_is_unchecked() {
+fn a_lifted_block_names_a_member_if_any_can_be_named() {
     let nested = ["user:ana member group:night", "group:night#member member group:agency"];
     let blocks = ["group:agency#member blocked patient:1", "user:* blocked patient:1"];
     for removed in [nested[0], nested[1], blocks[0]] {
         let mut node = hospital(&[nested[0], nested[1], blocks[0], "user:ana treats patient:1"]);
         let receipt = delete(&mut node, removed);
         assert_eq!(checks(&receipt.now_allowed), ["user:ana reader patient:1"], "{removed}");
-        let is_meant = removed == blocks[0];
-        assert_eq!(receipt.verdict(), if is_meant { Verified } else { Unverified }, "{removed}");
+        assert_eq!((receipt.verdict(), receipt.waivable), (Unverified, vec![0]), "{removed}");
     }
     let mut node = hospital(&[blocks[1], "user:ana treats patient:1"]);
     let receipt = delete(&mut node, blocks[1]);
     assert_eq!(checks(&receipt.now_allowed), ["?"]);
-    assert_eq!(receipt.verdict(), Unverified);
+    assert_eq!((receipt.verdict(), receipt.waivable), (Unverified, vec![0]));
 }
 
 #[test]
@@ -71,7 +70,7 @@ fn two_removals_that_each_hide_the_other_still_report_the_lifted_block() {
     let tuples = ["user:ana member group:night", "group:night#member blocked patient:1"];
     let mut node = hospital(&[tuples[0], tuples[1], "user:ana treats patient:1"]);
     let receipt = node.receipt(tuples.map(|it| change("delete_tuple", it)).into());
-    assert_eq!(checks(&receipt.now_allowed), ["user:ana reader patient:1"]);
+    assert_eq!(checks(&receipt.now_allowed), ["user:ana reader patient:1", "?"]);
 }
 
 #[test]

@@ -30,7 +30,7 @@ impl Api {
             return Sessions { holds, are_at_stake: false };
         }
         let pinned = Box::pin(timeout(RECEIPT_TIMEOUT, self.node.reader.pin_applied())).await;
-        let is_in_doubt = proposal.may_restrict;
+        let is_in_doubt = proposal.needs_receipt || proposal.has_joins;
         let unix_ms = self.node.reader.peers.wall_clock.unix_ms();
         let proposal = proposal.clone();
         let judge = move || {

@@ -1,0 +1,149 @@
+//! A verdict goes by the facts and the rules, whatever their names, and whoever a search happens to find.
+
+use inforce_api::WriteVerdict::{self, Unverified, Verified};
+use inforce_api::{WriteRequest, time};
+use inforce_ledger::Request;
+use serde_json::{Value, json};
+
+use super::naive::Model;
+use super::{Node, change};
+
+const CLINIC: [&str; 12] = [
+    "team#member: [user,team#member]",
+    "site#banned: [user]",
+    "ward#site: [site]",
+    "ward#staff: [user]",
+    "ward#barred: [user] or banned/site",
+    "user#delegate: [user]",
+    "chart#ward: [ward]",
+    "chart#author: [user]",
+    "chart#treats: [user,team#member]",
+    "chart#blocked: [user,team#member]",
+    "chart#reader: treats or staff/ward but blocked but barred/ward",
+    "chart#typist: delegate/author",
+];
+
+fn clinic(tuples: &[&str]) -> Node {
+    let mut node = Node::new();
+    node.model(&Model::parse(&CLINIC).json()).unwrap();
+    node.write(tuples).unwrap();
+    node
+}
+
+fn verdict(tuples: &[&str], change: &Value) -> WriteVerdict {
+    clinic(tuples).receipt(json!([change])).verdict()
+}
+
+fn for_an_hour(tuple: &str) -> Value {
+    let mut write = change("write_tuple", tuple);
+    write["expires_at"] = json!(time(3_600_000));
+    write
+}
+
+/// The folded names whose sessions `change` answers for, unless those are everybody's.
+fn losers(node: &mut Node, change: Value) -> Option<Vec<String>> {
+    node.send(json!([change])).unwrap();
+    let request = WriteRequest::new(serde_json::from_value(json!([change])).unwrap());
+    node.ledger.pin().losers(&Request::new(&request, "root").changes, 0)
+}
+
+#[test]
+fn ending_a_tuple_that_leads_to_a_block_is_unverified_although_nobody_gets_in_today() {
+    let member = "user:ana member team:1";
+    let link = "ward:4 ward chart:1";
+    let site = "site:1 site ward:4";
+    let cases: [(&str, &[&str], _); 8] = [
+        ("user:ana blocked chart:1", &[], Unverified),
+        (member, &["team:1#member blocked chart:1"], Unverified),
+        (member, &["team:1#member member team:2", "team:2#member blocked chart:1"], Unverified),
+        (member, &["team:1#member treats chart:1", "team:2#member blocked chart:1"], Verified),
+        (link, &["user:bo barred ward:4"], Unverified),
+        (link, &[site, "user:bo banned site:1"], Unverified),
+        (link, &[site, "user:bo banned site:2", "user:bo staff ward:4"], Verified),
+        (link, &[], Verified),
+    ];
+    for (tuple, others, expected) in cases {
+        let tuples = [&[tuple], others].concat();
+        assert_eq!(verdict(&tuples, &change("delete_tuple", tuple)), expected, "{tuples:?}");
+    }
+}
+
+#[test]
+fn a_write_is_unverified_if_an_expiry_will_lift_a_block_that_it_leads_to() {
+    let member = "user:ana member team:1";
+    let block = "team:1#member blocked chart:1";
+    let known = ["user:ana treats chart:1", "user:bo member team:1", "user:bo member team:2"];
+    for (others, write, expected) in [
+        (&[block][..], for_an_hour(member), Unverified),
+        (&[], for_an_hour(member), Verified),
+        (&[block], for_an_hour("user:ana member team:2"), Verified),
+        (&[], for_an_hour("user:ana blocked chart:1"), Unverified),
+        (&[], for_an_hour(block), Unverified),
+        (&[member], change("write_tuple", block), Verified),
+    ] {
+        assert_eq!(verdict(&[&known, others].concat(), &write), expected, "{write} {others:?}");
+    }
+    for tuple in [block, "team:1#member member team:2"] {
+        let mut node = clinic(&[&known[..], &["team:2#member blocked chart:1"]].concat());
+        node.send(json!([for_an_hour(member)])).unwrap();
+        assert_eq!(node.receipt(json!([change("write_tuple", tuple)])).verdict(), Unverified);
+    }
+}
+
+#[test]
+fn a_block_on_an_object_that_only_blocks_mention_reaches_nobody() {
+    let mut node = clinic(&["user:zed treats chart:MRN-ab12", "ward:4 ward chart:2"]);
+    for (tuple, is_stranger) in [
+        ("user:zed blocked chart:mrn-ab12", true),
+        ("user:zed blocked chart:MRN-ab21", true),
+        ("user:zed blocked chart:MRN-ab12", false),
+        ("user:zed barred ward:5", true),
+        ("user:zed barred ward:4", false),
+        ("ward:4 ward chart:3", false),
+    ] {
+        for _ in 0..2 {
+            let receipt = node.receipt(json!([change("write_tuple", tuple)]));
+            assert_eq!(receipt.reached_nobody == [0], is_stranger, "{tuple}");
+        }
+    }
+}
+
+#[test]
+fn a_groups_suspension_is_unverified_while_it_spares_another_spelling_of_a_member() {
+    let join = |subject, group| json!({"op": "join", "subject": subject, "group": group});
+    for (member, holder, expected) in [
+        ("quin", "user:quin", Unverified),
+        ("user:quin", "quin", Unverified),
+        ("quin", "group:nights", Unverified),
+        ("quin", "quin", Verified),
+    ] {
+        let mut node = clinic(&[]);
+        let grant = json!({"op": "grant", "subject": holder, "action": "read", "resource": "x"});
+        node.send(json!([join(member, "group/nights"), join("group/nights", "firm"), grant]))
+            .unwrap();
+        let suspend = |subject| json!({"op": "suspend", "subject": subject});
+        assert_eq!(node.receipt(json!([suspend("firm")])).verdict(), expected, "{holder}");
+        assert_eq!(node.receipt(json!([suspend("firm"), suspend(holder)])).verdict(), Verified);
+    }
+}
+
+#[test]
+fn a_removal_answers_for_everybodys_sessions_only_if_its_subject_stands_for_others() {
+    let of = |op, subject| json!({"op": op, "subject": subject});
+    let revoke = |it| json!({"op": "revoke", "subject": it, "action": "read", "resource": "x"});
+    let cases: [(_, Option<&[&str]>); 9] = [
+        (revoke("employee/bo"), Some(&["employee/bo", "employee:bo"])),
+        (of("suspend", "employee:bo"), Some(&["employee/bo", "employee:bo"])),
+        (of("suspend", "user:Bo"), Some(&["bo"])),
+        (revoke("mora"), Some(&["mora"])),
+        (change("delete_tuple", "user:mora treats chart:1"), Some(&["mora"])),
+        (change("delete_tuple", "user:mora author chart:1"), None),
+        (of("revoke_all", "mora"), None),
+        (of("revoke_all", "team/1"), None),
+        (revoke("group/empty"), None),
+    ];
+    for (change, expected) in cases {
+        let mut node = clinic(&["user:mora author chart:1", "user:sam delegate user:mora"]);
+        assert_eq!(json!(losers(&mut node, change.clone())), json!(expected), "{change}");
+    }
+}
