@@ -87,7 +87,7 @@ async fn a_name_that_was_given_up_in_what_is_left_out_is_locked_out_in_any_case(
     cluster.wait_for_node(0).await.unwrap();
     cluster.inforce("apply later.jsonl --allow-unknown").run().await.ended(3, "reached nobody");
     cluster.run_all(&["release"]).await;
-    for (name, answer) in [("ANA.BERG", "deny"), ("ANA.CRUZ", "allow")] {
+    for (name, answer) in [("ANA.BERG", "denied"), ("ANA.CRUZ", "allowed")] {
         let explain = format!("explain user:{name} viewer doc:1 --store docs");
         let explained = cluster.inforce(&explain).run().await.stdout;
         assert!(explained.starts_with(answer), "{name}: {explained}");
