@@ -12,4 +12,4 @@ State: mended.
 
 **Cost.** A subquery that is tied only by raw SQL is refused too, since neither library can see that tie.
 
-**Review.** An independent tester found that the fix refused `json_each` and `unnest` of the row's own column. That is mended, with `test_sqlalchemy_takes_many_values_from_a_function_of_the_row`. A `union` of which only one branch is tied still passes, and lists wrongly.
+**Review.** An independent tester found that the fix refused `json_each` and `unnest` of the row's own column. That is mended, with `test_sqlalchemy_takes_many_values_from_a_function_of_the_row`. A `union` of which only one branch is tied still passed, and listed wrongly. [One rule for the row](../filters-one-row.md) has replaced both comparisons.

@@ -187,28 +187,27 @@ def ids(engine, query):
 
 @pytest.fixture(params=["sql", "sqlalchemy", "django"])
 def select(request, engine, django_models):
-    def by_sql(plan):
+    def by_sql(plan, negated=False):
         team = Field("t.team", "integer", from_="teams t", where="t.chart = c.id OR 1 = 0")
         text, params = plan.sql(
             engine.name, id=Field("c.id", "integer"), site=Field(type="uuid"), team=team
         )
         with engine.connect() as database:
-            query = f"SELECT id FROM charts c WHERE {text}"
+            query = f"SELECT id FROM charts c WHERE {'NOT' if negated else ''} {text}"
             return sorted(it for (it,) in database.connection.cursor().execute(query, params))
 
-    def by_sqlalchemy(plan):
+    def by_sqlalchemy(plan, negated=False):
         chart = sa.orm.aliased(Chart)
         team = sa.select(TEAMS.c.team).where(TEAMS.c.chart == chart.id)
         condition = plan.sqlalchemy(id=chart.id, ward=chart.ward, site=chart.site, team=team)
-        return ids(engine, sa.select(chart.id).where(condition))
+        return ids(engine, sa.select(chart.id).where(~condition if negated else condition))
 
-    def by_django(plan):
+    def by_django(plan, negated=False):
         record, team = django_models
         teams = team.objects.filter(chart=models.OuterRef("pk")), "team"
         condition = plan.django(id="pk", ward="ward", site="site", team=teams)
-        return sorted(
-            record.objects.using(engine.name).filter(condition).values_list("id", flat=True)
-        )
+        records = record.objects.using(engine.name).values_list("id", flat=True)
+        return sorted(records.exclude(condition) if negated else records.filter(condition))
 
     return {"sql": by_sql, "sqlalchemy": by_sqlalchemy, "django": by_django}[request.param]
 
@@ -787,3 +786,149 @@ def test_django_refuses_several_values_in_a_column_that_is_not_many(engine):
     for field in ["bed", only, models.Max("stay__ward")]:
         hold(cases.alias(value=models.F(field) if field == "bed" else field), "pk", "value")
     hold(units, "case__id", "case__bed")
+
+
+def test_the_negation_of_a_filter_selects_all_other_rows(select):
+    store = store_of(COLUMNS, random_tuples(TYPES))
+    for user in (f"user:{it}" for it in range(40)):
+        denied = {int(it["id"]) for it in ROWS} - {*allowed(store, user, COLUMNS)}
+        plan = store.plan(user, "can_read", "chart", columns=COLUMNS)
+        assert select(plan, negated=True) == sorted(denied), user
+
+
+def plan_of_teams():
+    """Team 1 reads a chart, unless team 2 is on it too. Returns the plan and those charts."""
+    store = store_of(["team"], [("user:a", "reads", "team:1"), ("user:a", "barred", "team:2")])
+    plan = store.plan("user:a", "can_read", "chart", columns={"team": COLUMNS["team"]})
+    return plan, allowed(store, "user:a", ["team"])
+
+
+def test_sqlalchemy_refuses_many_values_of_which_only_some_are_the_rows(engine):
+    plan, expected = plan_of_teams()
+
+    def select(rows):
+        return ids(engine, sa.select(Chart.id).where(plan.sqlalchemy(id=Chart.id, team=rows)))
+
+    def values(rows):
+        return sa.select(rows.c.team)
+
+    odd, even = (sa.select(TEAMS).where(TEAMS.c.team.op("&")(1) == it) for it in (1, 0))
+    first, second = (it.where(TEAMS.c.chart == Chart.id) for it in (odd, even))
+    joined = odd.join(Chart, TEAMS.c.chart == Chart.id)
+    tied = [it.correlate(Chart) for it in (first, second)]
+    anywhere = sa.select(TEAMS.c.team).where(TEAMS.c.chart == Chart.id).correlate(None)
+    for rows in [
+        *(values(sa.union(it, tied[1]).subquery()) for it in (first, odd, joined)),
+        values(sa.union_all(tied[0], second).subquery()),
+        values(sa.union_all(sa.select(tied[1].subquery()), sa.select(first.cte())).subquery()),
+        values(sa.except_(tied[0], second).subquery()),
+        sa.select(TEAMS.c.team).where(TEAMS.c.chart == Chart.id, TEAMS.c.team.in_(anywhere)),
+    ]:
+        with pytest.raises(inforce.BadArgument, match="correlate"):
+            select(rows)
+
+    both = sa.union(joined, even).subquery()
+    own = sa.select(TEAMS).where(TEAMS.c.chart == Chart.id).correlate(Chart)
+    for rows in [
+        values(sa.union(*tied).subquery()),
+        values(both).where(both.c.chart == Chart.id),
+        values(sa.except_(own, sa.select(TEAMS).where(TEAMS.c.team == 3)).subquery()),
+    ]:
+        assert select(rows) == expected
+
+
+def test_sqlalchemy_refuses_a_filter_for_another_alias_than_the_querys(engine):
+    store = store_of(COLUMNS, random_tuples(TYPES))
+    plan = store.plan("user:3", "can_read", "chart", columns=COLUMNS)
+    chart = orm.aliased(Chart)
+
+    def visible(id, ward=None, team=None):
+        teams = sa.select(TEAMS.c.team).where(TEAMS.c.chart == (team or id).id)
+        ward = id.ward if ward is None else ward
+        return plan.sqlalchemy(id=id.id, ward=ward, site=id.site, team=teams)
+
+    def ward_of(row):
+        other = orm.aliased(Chart)
+        return sa.select(other.ward).where(other.id == row.id).scalar_subquery()
+
+    alone = sa.select(chart.id)
+    beside = alone.outerjoin(Chart, Chart.id == chart.id + 1)
+    for query in [
+        alone.where(visible(Chart)),
+        alone.where(visible(Chart), Chart.id > 0),
+        sa.select(sa.func.count()).select_from(chart).where(visible(Chart)),
+        sa.update(Chart).values(ward=None).where(visible(chart)),
+        alone.where(visible(chart, ward=ward_of(Chart))),
+        *(it.where(visible(chart, ward=Chart.ward)) for it in (alone, beside)),
+        *(it.where(visible(chart, team=Chart)) for it in (alone, beside)),
+        beside.where(visible(chart, ward=ward_of(Chart))),
+    ]:
+        with pytest.raises(inforce.BadArgument):
+            ids(engine, query)
+
+    expected = allowed(store, "user:3", COLUMNS)
+    assert 0 < len(expected) < len(ROWS)
+    page = orm.aliased(Chart, sa.select(Chart).subquery())
+    for query in [
+        beside.where(visible(chart)),
+        alone.where(visible(chart, ward=ward_of(chart))),
+        alone.where(chart.id == Chart.id, visible(Chart)),
+        alone.where(chart.id.in_(sa.select(Chart.id).where(visible(Chart)))),
+        alone.join(Chart, sa.and_(Chart.id == chart.id, visible(Chart))),
+        sa.select(page.id).where(visible(page)),
+        alone.where(sa.select(TEAMS.c.team).where(visible(chart)).exists()),
+    ]:
+        assert ids(engine, query) == expected
+    assert ids(engine, sa.select(sa.func.count()).where(visible(Chart))) == [len(expected)]
+
+
+def test_django_is_exact_for_the_join_that_it_runs_or_refuses(engine):
+    meta = type("Meta", (), {"apps": Apps(["inforce"]), "app_label": "inforce"})
+
+    def define(name, **fields):
+        fields |= {"id": models.IntegerField(primary_key=True), "Meta": meta}
+        return type(name, (models.Model,), {"__module__": __name__, **fields})
+
+    floor = define("Floor")
+    file = define("File", floor=models.ForeignKey(floor, models.CASCADE))
+    care = define("Care", file=models.ForeignKey(file, models.CASCADE), team=models.IntegerField())
+    with connections[engine.name].schema_editor() as editor:
+        for it in (floor, file, care):
+            editor.create_model(it)
+    floors, files, cares = (it.objects.using(engine.name) for it in (floor, file, care))
+    floors.create(id=1).file_set.set([files.create(id=it, floor_id=1) for it in (1, 2, 3)])
+    for nth, (of_file, team) in enumerate([(1, 1), (2, 1), (2, 2)]):
+        cares.create(id=nth, file_id=of_file, team=team)
+    plan, _ = plan_of_teams()
+
+    def visible(id, rows=None):
+        rows = cares.filter(file=models.OuterRef(id)) if rows is None else rows
+        return plan.django(id=id, team=(rows, "team"))
+
+    def hers(condition):
+        joined = floors.annotate(hers=models.FilteredRelation("file", condition=condition))
+        return joined.values_list("hers__pk", flat=True)
+
+    def among(*branches):
+        either = branches[0].values("pk").union(branches[1].values("pk"))
+        return files.filter(visible("pk", cares.filter(pk__in=either))).values_list("pk", flat=True)
+
+    odd, even = (cares.filter(team=it) for it in (1, 2))
+    row = models.OuterRef(models.OuterRef("pk"))
+    of_floor = cares.filter(file=models.OuterRef("pk"))
+    for query in [
+        lambda: hers(visible("file__pk")),
+        lambda: floors.filter(visible("file__pk", of_floor)),
+        lambda: floors.filter(visible("file__pk")).filter(file__pk__gt=0).values_list("file__pk"),
+        lambda: floors.values_list("file__pk").filter(visible("file__pk")),
+        lambda: among(odd.filter(file=row), even),
+        lambda: among(even.filter(file=row), odd.filter(file=models.OuterRef("file"))),
+    ]:
+        with pytest.raises(inforce.BadArgument):
+            list(query())
+
+    assert list(floors.filter(visible("file__pk")).values_list("file__pk", flat=True)) == [1]
+    assert list(among(odd.filter(file=row), even.filter(file=row))) == [1]
+    store = store_of(["ward"], [("user:a", "reads", "chart:2")])
+    for user, listed in [("user:a", [2]), ("user:b", [None])]:
+        assert list(hers(store.plan(user, "reads", "chart").django(id="file__pk"))) == listed

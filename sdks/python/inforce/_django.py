@@ -9,6 +9,7 @@ from typing import Any
 from django.db import models  # type: ignore[import-untyped]
 
 from inforce._conversions import converts
+from inforce._django_row import OneRow
 from inforce._errors import BadArgument
 from inforce._plan import IdType, Plan, Sql
 
@@ -45,68 +46,6 @@ class _Test(models.Func):  # type: ignore[misc]
         return re.sub("[@?]", fill, text), params
 
 
-class _Tied(models.Exists):  # type: ignore[misc]
-    """A test of a `many` field, whose queryset must depend on the query's row."""
-
-    def as_sql(self, *args: Any, **options: Any) -> Any:
-        if not self.get_external_cols():
-            raise BadArgument(
-                "the queryset of a `many` field gives every row the same values: tie it to the "
-                'row with OuterRef("pk"), or in a subquery with OuterRef(OuterRef("pk"))',
-                "bad_setting",
-            )
-        return super().as_sql(*args, **options)
-
-
-class _OneValueEach(models.Expression):  # type: ignore[misc]
-    """Is true, or an error if a row can have several values in one of these fields.
-
-    Their join would repeat the row, and any value but the blocked one would let it through.
-    """
-
-    output_field = models.BooleanField()
-
-    def __init__(self, fields: Mapping[str, Any]) -> None:
-        super().__init__()
-        self.fields = fields
-
-    def resolve_expression(self, query: Any, *args: Any, **options: Any) -> Any:
-        trial = query.clone()
-        # A query may reach the rows themselves that way, as one for wards reaches their charts.
-        to_rows = _joins_to_many(trial, self.fields["id"])
-        for name, field in self.fields.items():
-            if _joins_to_many(trial, field) - to_rows:
-                raise BadArgument(
-                    f"a row can have several values of {name}: plan with many=True, and give a "
-                    "queryset of them and their field. If it has only one, give a Subquery",
-                    "bad_setting",
-                )
-        return models.Value(True).resolve_expression(query, *args, **options)
-
-
-def _joins_to_many(query: Any, field: Any) -> set[str]:
-    """The joins on the way to a field that follow a foreign key backwards, unless it is unique."""
-    found = set()
-    for alias in _aliases(_expression(field).resolve_expression(query)):
-        while (join := query.alias_map.get(alias)) and join.parent_alias:
-            key = join.join_field
-            if isinstance(key, models.ForeignObjectRel) and not key.field.unique:
-                found.add(alias)
-            alias = join.parent_alias
-    return found
-
-
-def _aliases(value: Any) -> list[str]:
-    """The tables that an expression reads row by row, which an aggregate does not."""
-    if isinstance(value, models.expressions.Col):
-        return [value.alias]
-    if hasattr(value, "get_external_cols"):
-        return [it.alias for it in value.get_external_cols()]
-    if isinstance(value, models.Aggregate) or not hasattr(value, "get_source_expressions"):
-        return []
-    return [alias for it in value.get_source_expressions() for alias in _aliases(it)]
-
-
 def _expression(field: Any) -> Any:
     return models.F(field) if isinstance(field, str) else field
 
@@ -129,15 +68,20 @@ def condition(plan: Plan, fields: Mapping[str, Any]) -> Any:
         rows, field = fields[name]
         # An alias shares the queryset's joins, where a second `filter` would join other rows.
         rows = rows.alias(inforce_value=_expression(field))
-        exists = _Tied(rows.filter(_Test("inforce_value", sql)))
+        exists = models.Exists(rows.filter(_Test("inforce_value", sql)))
         return models.Q(exists if "in" in part else ~exists)
 
     def join(is_and: bool, parts: list[Any]) -> Any:
         return reduce(operator.and_ if is_and else operator.or_, parts)
 
-    listed = models.Q(pk__in=[]) if plan.filter is False else plan._fold(join, test)
-    single = {name: it for name, it in fields.items() if not isinstance(it, tuple)}
-    return listed & models.Q(_OneValueEach(single))
+    def whole(field: Any) -> Any:
+        if not isinstance(field, tuple):
+            return _expression(field)
+        return models.Exists(field[0].alias(inforce_value=_expression(field[1])))
+
+    # An empty list of keys would empty the whole query, even as the condition of an outer join.
+    listed = models.Q(models.Value(False)) if plan.filter is False else plan._fold(join, test)
+    return models.Q(OneRow({name: whole(it) for name, it in fields.items()}, plan._via())) & listed
 
 
 def _picks_among_rows(query: Any) -> bool:

@@ -121,6 +121,10 @@ class Plan:
                 message = f"{name} takes a subquery if it is `many`, and only then"
                 raise BadArgument(message, "bad_setting")
 
+    def _via(self) -> tuple[str, ...]:
+        """The columns that belong to another column's object, and not to the row."""
+        return tuple(name for name, it in self._columns.items() if it.get("via"))
+
     def _fold(
         self, join: Callable[[bool, list[T]], T], test: Callable[[str, dict[str, Any]], T]
     ) -> T:

@@ -14,6 +14,7 @@ from sqlalchemy.sql.functions import FunctionElement
 from inforce._conversions import converts
 from inforce._errors import BadArgument
 from inforce._plan import IdType, Plan, Sql
+from inforce._sqlalchemy_row import Named, OneRow, Via
 
 DIALECTS: dict[str, Dialect] = {
     it: sa.make_url(f"{it}://").get_dialect()() for it in ("sqlite", "postgresql")
@@ -50,13 +51,6 @@ class _Test(FunctionElement[Any]):
 class _InferredTest(_Test):
     """A test in a `select` that does not say which of its tables are the outer query's."""
 
-    inherit_cache = True
-
-
-class _Tied(FunctionElement[Any]):
-    """A test of a `many` column, whose `select` must depend on the query's row."""
-
-    name = "inforce_tied"
     inherit_cache = True
 
 
@@ -110,57 +104,41 @@ def _compile_inferred(test: _InferredTest, compiler: SQLCompiler, **options: Any
     return _compile(test, compiler, **options)
 
 
-@compiles(_Tied)
-def _compile_tied(tied: _Tied, compiler: SQLCompiler, **options: Any) -> str:
-    """A `select` takes no table from the query if it reads the same in a query that has none."""
-    [exists] = tied.clauses
-
-    def text_within(stack: list[Any]) -> str:
-        trial: Any = type(compiler)(compiler.dialect, None)
-        trial.stack = stack
-        outer = stack[-1]["correlate_froms"]
-        # A function in FROM, such as json_each, reads the query's row without being correlated.
-        trial.visit_table_valued_alias = lambda it, **_: str(outer & set(it.element._from_objects))
-        return str(trial.process(exists, **options))
-
-    empty = [{**it, "correlate_froms": set(), "asfrom_froms": set()} for it in compiler.stack]
-    if empty and text_within(empty) == text_within(list(compiler.stack)):
-        raise BadArgument(
-            "the select of a `many` column gives every row the same values: tie it to the row "
-            "with where(Carer.chart_id == Chart.id), and by no join or text. In a subquery, "
-            "add correlate(Chart) before subquery()",
-            "bad_setting",
-        )
-    return compiler.process(exists, **options)
-
-
 def condition(plan: Plan, columns: Mapping[str, Any]) -> Any:
     plan._demand(columns, lambda it: isinstance(it, sa.Select))
     values = {name: _value(name, it) for name, it in columns.items()}
     stored = {name: {at: _stored(name, it, at) for at in DIALECTS} for name, it in values.items()}
+    selects = {name: it for name, it in columns.items() if isinstance(it, sa.Select)}
+    own = {name: _with_own_table(it, columns["id"]) for name, it in selects.items()}
 
     def test(name: str, part: dict[str, Any]) -> Any:
-        many = isinstance(columns[name], sa.Select)
+        many = name in own
         forms = [
             _form(plan._test(dialect, it.type, part, many), it.value)
             for dialect, it in stored[name].items()
         ]
         if not many:
             return _Test(*forms)
-        exists = _matching(columns[name], forms, columns["id"]).exists()
-        return _Tied(exists if "in" in part else ~exists)
+        kind = _InferredTest if columns[name]._auto_correlate else _Test
+        exists = own[name].where(kind(*forms)).exists()
+        return exists if "in" in part else ~exists
+
+    def named(name: str) -> Named:
+        kind = Via if name in plan._via() else Named
+        return kind(sa.literal_column(name), own[name].exists() if name in own else values[name])
 
     if plan.filter is False:
         return sa.false()
-    return plan._fold(lambda is_and, parts: (sa.and_ if is_and else sa.or_)(*parts), test)
+    listed = plan._fold(lambda is_and, parts: (sa.and_ if is_and else sa.or_)(*parts), test)
+    return sa.and_(listed, OneRow(columns["id"], *(named(it) for it in columns if it != "id")))
 
 
-def _matching(rows: Any, forms: list[_Form], id: Any) -> Any:
-    """Those `rows` that pass a test. They keep their values' table, even if the query joins it."""
+def _with_own_table(rows: Any, id: Any) -> Any:
+    """The `rows` keep their values' table, even if the query joins it."""
     if not rows._auto_correlate:
-        return rows.where(_Test(*forms))
+        return rows
     own = set(rows.columns_clause_froms) - set(sa.select(id).columns_clause_froms)
-    return rows.correlate_except(own.pop() if len(own) == 1 else None).where(_InferredTest(*forms))
+    return rows.correlate_except(own.pop() if len(own) == 1 else None)
 
 
 def _value(name: str, column: Any) -> Any:

@@ -206,7 +206,8 @@ impl Writer<'_> {
 
 impl Dialect {
     /// Whether the value `@` is among the ids `?` or, unless it `selects`, whether it is not.
-    /// NULL is among none, where a plain `NOT IN` would drop its row. Every `?` is the same list.
+    /// NULL is among none, and no test is ever NULL itself, so that a filter's negation selects all
+    /// the other rows. Every `?` is the same list.
     fn test(self, id_type: IdType, selects: bool) -> String {
         match self {
             Self::Postgresql => postgresql_test(id_type, selects).into(),
@@ -303,9 +304,9 @@ fn postgresql_test(id_type: IdType, selects: bool) -> &'static str {
             "@ = ANY(CAST(? AS text[])) AND COALESCE(@ COLLATE \"C\" = ANY(CAST(? AS text[])), FALSE)"
         }
         (Text, false) => "@ IS NULL OR @ COLLATE \"C\" <> ALL(CAST(? AS text[]))",
-        (Integer, true) => "@ = ANY(CAST(CAST(? AS text[]) AS bigint[]))",
+        (Integer, true) => "@ = ANY(CAST(CAST(? AS text[]) AS bigint[])) AND @ IS NOT NULL",
         (Integer, false) => "@ IS NULL OR @ <> ALL(CAST(CAST(? AS text[]) AS bigint[]))",
-        (Uuid, true) => "@ = ANY(CAST(CAST(? AS text[]) AS uuid[]))",
+        (Uuid, true) => "@ = ANY(CAST(CAST(? AS text[]) AS uuid[])) AND @ IS NOT NULL",
         (Uuid, false) => "@ IS NULL OR @ <> ALL(CAST(CAST(? AS text[]) AS uuid[]))",
     }
 }
@@ -322,9 +323,9 @@ fn sqlite_test(id_type: IdType, selects: bool) -> String {
     };
     // JSON has no blobs, but they sort after all else, so an index finds them too.
     match selects {
-        true => {
-            format!("(@ IN {SQLITE_LIST} OR @ >= x'') AND {exact} COLLATE BINARY IN {SQLITE_LIST}")
-        }
+        true => format!(
+            "(@ IN {SQLITE_LIST} OR @ >= x'') AND coalesce({exact} COLLATE BINARY IN {SQLITE_LIST}, 0)"
+        ),
         false => format!("@ IS NULL OR {exact} COLLATE BINARY NOT IN {SQLITE_LIST}"),
     }
 }

@@ -1,0 +1,35 @@
+# A filter's columns must be those of one row
+
+## The problem
+
+A filter is a condition on one row's id and links. The adapters for SQLAlchemy and Django take those as the library's own expressions, and the library decides later which table each one reads. Neither gives an error for a slip. SQLAlchemy adds a missing table to some `FROM`, and Django adds a second join. The condition then tests other rows than the query lists.
+
+Independent testers had found four such slips in turn, and each fix looked for that slip. The last asked whether a `many` column reads anything of the outer query. A `union` with one tied branch passed that, and so did a `FilteredRelation`, which moves `id` to a new join and leaves `OuterRef` behind.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Refuse `union` and `FilteredRelation` by name | It would miss aliases, CTEs and a second `filter`. We tried those, and they listed wrongly. It would also refuse a `union` that is tied from outside, which is right and common. |
+| Take a table and a key, and write the subquery ourselves | It is exact by construction, but breaks every program, and cannot express values behind two joins or in a JSON column. |
+| Correlate for the user | We would have to guess which of two aliases was meant. |
+| Turn SQLAlchemy's warning of a cartesian product into an error | It is the user's setting, sees only one level, and is silent for a self-join. |
+| **Resolve each column as the database will, when the query is compiled** | Chosen. |
+
+## The rule
+
+Each filter carries one more term, which renders as `1 = 1`. It holds all the plan's columns, also those that this user's filter does not test, so a mistake shows for nearly every user. The libraries rewrite it with the rest of the query, so it sees the final aliases.
+
+- **SQLAlchemy.** Each column is compiled on trial. A table is resolved by its name, from the innermost `select` outwards. What reaches the statement must be the id's table or be joined to it. Another alias of that table counts only if the query equates the two ids, or the column has `via`. SQLAlchemy caches what it has compiled, so the trial runs once for each shape of query.
+- **Django.** The joins that follow a foreign key backwards set a row apart. Every field and every `OuterRef` must lie behind the same ones as `id`, and the query may not show a twin of such a join in its place.
+- **Both.** A `union` is tied in all its branches or in none. `EXCEPT` and `INTERSECT` are exempt, since taking away a fixed set is a fair use.
+
+## Wrong guesses
+
+- The first idea for SQLAlchemy was to refuse any inner `select` that has the rows' table in its own `FROM`. That refuses `union(select(Chart.id, Chart.owner), …)` tied from outside. Now only a copy that is neither joined nor selected is refused.
+- The empty filter was `pk__in=[]` in Django. Django then skips the whole query, which is wrong in the condition of an outer join: the wards should be listed with no charts. It is a plain false now.
+- We suspected that a scoped server plans for a guest without the test that its checks make. That test concerns only groups that the server lacks, and no such group has an odd name that parses.
+
+## What it cannot see
+
+Whether a join that the user wrote is the right one, how many rows it gives, and anything in raw SQL.
