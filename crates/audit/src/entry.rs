@@ -63,7 +63,8 @@ impl<'a> Filter<'a> {
 
 /// The trail files a userset's tuples under its object, so a userset covers that too.
 fn covered(wanted: &Name) -> Vec<Name> {
-    let userset = User::parse(wanted).ok().filter(|user| user.relation.is_some());
+    let userset = User::parse_known(wanted, &|it| !it.contains('#')).ok();
+    let userset = userset.filter(|user| user.relation.is_some());
     let object = userset.map(|user| name(&user.object.to_string()));
     std::iter::once(wanted).chain(&object).flat_map(Name::spellings).collect()
 }

@@ -10,6 +10,7 @@ mod generate;
 mod history;
 mod model;
 mod names;
+mod odd_names;
 mod product;
 mod scopes;
 mod staging;
@@ -26,6 +27,7 @@ pub use self::generate::MANY_BINDINGS;
 pub use coverage::Coverage;
 pub use foundings::REFOUNDED;
 pub use history::{FIRST_SCOPED_SEED, FIRST_STAGED_SEED, Failure};
+pub use odd_names::{Tally, run_with_odd_names};
 pub use staging::TROUBLED;
 
 /// Runs the history of each seed, and stops at a failure.

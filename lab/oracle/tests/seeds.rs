@@ -4,7 +4,9 @@ use std::env;
 use std::ops::Range;
 use std::time::Instant;
 
-use inforce_oracle::{FIRST_SCOPED_SEED, FIRST_STAGED_SEED, MANY_BINDINGS, REFOUNDED, TROUBLED};
+use inforce_oracle::{
+    FIRST_SCOPED_SEED, FIRST_STAGED_SEED, MANY_BINDINGS, REFOUNDED, TROUBLED, Tally,
+};
 
 /// Enough for the rarest statement to occur some dozens of times.
 const HISTORIES: u64 = 1_000;
@@ -81,6 +83,18 @@ fn every_tool_agrees_with_brute_force_while_many_stores_are_bound() {
         let seeds = start..start + HISTORIES_OF_MANY_BINDINGS;
         println!("{}", inforce_oracle::run(seeds, THREADS).unwrap_or_else(|it| panic!("{it}")));
     }
+}
+
+/// One history for each 20 of the seeds, since each step has every list judged.
+#[test]
+fn lists_and_verdicts_agree_with_checks_whatever_people_are_called() {
+    let Range { start, end } = seeds();
+    let histories = (end - start).div_ceil(20);
+    let tally = inforce_oracle::run_with_odd_names(start..start + histories).unwrap();
+    println!("{tally:?}");
+    let Tally { odd_rows, excluded_spellings, verified, alarms } = tally;
+    let least = odd_rows.min(excluded_spellings).min(verified).min(alarms);
+    assert!(end - start < HISTORIES || least >= 20, "the run proves too little");
 }
 
 /// In the first, a rename moves a typed name's membership. In the second, only one spelling of a

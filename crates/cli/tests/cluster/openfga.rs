@@ -360,6 +360,20 @@ async fn a_listed_member_or_group_can_be_checked_though_no_tuple_can_spell_it() 
         let question = json!({"user": format!("user:{id}"), "relation": "member", "type": "group"});
         assert_eq!(store.post("list-objects", &question).await.1["objects"], json!([GROUP]));
     }
+    let evaluate = async |subject: Value| {
+        let resource = json!({"type": "group", "id": "Night Porters"});
+        let asked = json!({"subject": subject, "action": {"name": "member"}, "resource": resource});
+        doors[1].post("access/v1/evaluation", &asked).await.1["decision"].take()
+    };
+    let get = async |path: &str| reply(cluster.http(0, Method::GET, path)).await.1;
+    let found = json!([
+        evaluate(json!({"type": "user", "id": GUEST})).await,
+        evaluate(json!({"type": "group", "id": "Night Porters#member"})).await,
+        get(&format!("/v1/tuples?store=hospital&object={GROUP}")).await["tuples"][1].is_object(),
+        get(&format!("/v1/audit?subject={GROUP}%23member")).await["entries"][0].is_object(),
+        get("/v1/names?kind=subject&prefix=user:Bo Li").await["names"],
+    ]);
+    assert_eq!(found, json!([true, null, true, true, ["Bo Li"]]));
     cluster.write([membership("leave", GUEST)]).await;
     expect(GUEST, false.into()).await;
     expect("Bo Li ", Value::Null).await;

@@ -9,7 +9,7 @@ use inforce_api::{
 };
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_index::{Space, View};
-use inforce_model::User;
+use inforce_model::{Object, User};
 
 use super::long_lists::{ListId, Paging};
 use super::smallest::cut;
@@ -86,10 +86,27 @@ impl Pin {
         self.access(window, is_late)
     }
 
+    /// The spellings of `name` whose grants a list has. With a `#` or a `:` in its id, a name's text
+    /// does not tell its other spelling, so that counts if some fact mentions it.
+    fn covered(&self, name: &Name, about: End) -> Vec<Name> {
+        let space = if about == End::Subject { Space::Subject } else { Space::Resource };
+        let plain = Object::parse_known(name, &|_| true).map(|it| it.subject().into());
+        let kind = if name.starts_with("group/") { "group" } else { "user" };
+        let typed = Some(Object::of_subject(kind, name)).filter(|it| *it.subject() == **name);
+        let mut covered = name.spellings();
+        for other in plain.into_iter().chain(typed.map(|it| it.to_string())).flat_map(Name::new) {
+            let is_mentioned = !self.is_confined() && self.view().id(space, &other).is_some();
+            if is_mentioned && !covered.contains(&other) {
+                covered.push(other);
+            }
+        }
+        covered
+    }
+
     fn access(&self, window: Window<'_>, is_late: &dyn Fn() -> bool) -> AccessPage {
         let page = AccessPage {
             position: self.position,
-            covers: window.name.spellings(),
+            covers: self.covered(window.name, window.about),
             access: Vec::new(),
             left_out: Vec::new(),
             older_models_not_asked: Vec::new(),

@@ -3,7 +3,7 @@
 use inforce_api::{Name, NameKind, NamesPage, NamesQuery};
 use inforce_index::relate::plan;
 use inforce_index::{Id, Relation, Space};
-use inforce_model::spellings;
+use inforce_model::known_spellings;
 use memchr::memmem::Finder;
 
 use super::smallest::{Smallest, cut};
@@ -13,10 +13,11 @@ use crate::search_cache::fold;
 impl Pin {
     /// One page of the names that match `query`, with its texts in either spelling.
     pub fn names(&self, query: &NamesQuery) -> NamesPage {
-        let prefixes = Vec::from_iter(spellings(&query.prefix).map(String::from));
+        let prefixes = Vec::from_iter(known_spellings(&query.prefix).map(String::from));
         // Whatever holds `user:ana` holds `ana`, so that needs no second search.
         let is_needed = |text: &String| *text == query.contains || !text.contains(&query.contains);
-        let texts = Vec::from_iter(spellings(&query.contains).map(String::from).filter(is_needed));
+        let texts =
+            Vec::from_iter(known_spellings(&query.contains).map(String::from).filter(is_needed));
         let mut names = Vec::new();
         for (prefix, text) in prefixes.iter().flat_map(|it| std::iter::repeat(it).zip(&texts)) {
             let spelled =

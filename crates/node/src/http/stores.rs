@@ -67,7 +67,9 @@ pub(super) async fn tuples(
     let start = start.map_err(Problem::bad_request)?;
     let list = move |pin: &Pin| {
         let store = pin.store(&query.store)?;
-        let object = query.object.as_deref().map(|it| Object::parse(it).ok_or(Malformed::Object));
+        let read =
+            |it| Object::parse_known(it, &|it| pin.knows_subject(it)).ok_or(Malformed::Object);
+        let object = query.object.as_deref().map(read);
         let on = |object| Selection::On { object, relation: None, user: None };
         let selection = object.transpose()?.map_or(Selection::All, on);
         let page = if query.tombstones { Pin::tombstones } else { Pin::tuples };

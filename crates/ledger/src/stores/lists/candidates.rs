@@ -5,24 +5,23 @@ use std::fmt::Write;
 
 use inforce_api::Name;
 use inforce_index::{Id, Space};
-use inforce_model::{Object, Plan, Tuple, User, WILDCARD, spellings};
+use inforce_model::{Object, Plan, User, WILDCARD, known_spellings};
 
 use super::{Lister, walk};
+use crate::Model;
 use crate::queries::{End, Sorter};
 use crate::reads::prefetched;
-use crate::{Model, Pin};
 
 /// The walks ran out of time, so any candidate may be missing.
 pub(crate) struct Late;
 
 /// Where the candidates go.
 struct Candidates<'a, 's> {
-    pin: &'a Pin,
     model: &'a Model,
     about: End,
     action: Option<&'a str>,
     sorter: &'s mut Sorter,
-    /// The relations whose walk passed its budget.
+    /// The relations whose walk passed its budget, or that have a name too long for any check.
     too_long: BTreeSet<&'a str>,
     /// The subject, the resource and the key of the last one.
     texts: [String; 3],
@@ -50,7 +49,7 @@ impl<'a> Lister<'a> {
         let pin = self.pin;
         let model = self.graph.model;
         let mut found =
-            Candidates { pin, model, about, action, sorter, too_long, texts: Default::default() };
+            Candidates { model, about, action, sorter, too_long, texts: Default::default() };
         let is_known = &|it: &str| pin.knows_subject(it);
         let userset = User::parse_known(name, is_known).ok().filter(|user| user.relation.is_some());
         for definition in definitions(self.graph.plan) {
@@ -80,7 +79,7 @@ impl<'a> Lister<'a> {
         action: Option<&str>,
     ) -> BTreeSet<(&'a str, String)> {
         let is_concerned = |it: &Definition| match about {
-            End::Subject => spellings(name).all(|it| self.pin.lock_out(&it).is_none()),
+            End::Subject => known_spellings(name).all(|it| self.pin.lock_out(&it).is_none()),
             End::Resource => self.as_object(it.kind, name).is_some(),
         };
         let lacking = definitions(self.graph.plan).filter_map(|it| {
@@ -111,7 +110,7 @@ impl<'a> Lister<'a> {
                 continue;
             };
             for name in self.names(ids.into_iter()) {
-                found.offer(Tuple { user, relation, object: Object::of_subject(root.kind, &name) });
+                found.offer(user, relation, Object::of_subject(root.kind, &name));
             }
         }
         Ok(())
@@ -134,7 +133,7 @@ impl<'a> Lister<'a> {
             for name in self.names(ids.into_iter().map(|(id, _)| id)) {
                 let who = Object::of_subject(asker.kind, &name);
                 let user = User { object: who, relation: asker.relation };
-                found.offer(Tuple { user, relation, object });
+                found.offer(user, relation, object);
             }
         }
         Ok(())
@@ -168,7 +167,9 @@ impl<'a> Candidates<'a, '_> {
         definition.relation.filter(|&it| self.action.is_none_or(|only| only == it))
     }
 
-    fn offer(&mut self, Tuple { user, relation, object }: Tuple<'_>) {
+    /// A check whose text would be read otherwise, as `user:ana#1` is, is offered all the same. The
+    /// list then names it among what is left out.
+    fn offer(&mut self, user: User<'_>, relation: &'a str, object: Object<'_>) {
         // A userset has relations on its own object with no tuple at all, which tells nothing.
         if user.relation.is_some() && user.object == object {
             return;
@@ -178,10 +179,9 @@ impl<'a> Candidates<'a, '_> {
         _ = write!(subject, "{user}");
         _ = write!(resource, "{object}");
         let names = [subject.as_str(), relation, resource];
-        if names.iter().all(|name| Name::check(name).is_ok())
-            && self.pin.question(names).is_ok_and(|parsed| parsed.user == user)
-            && (!user.object.id.contains(':') || self.model.can_name(user.object))
-        {
+        if names.iter().any(|name| Name::check(name).is_err()) {
+            self.too_long.insert(relation);
+        } else if !user.object.id.contains(':') || self.model.can_name(user.object) {
             let [other, action, own] = self.about.order(names);
             key.extend([other, "\0", action, "\0", own]);
             self.sorter.offer(key.as_bytes(), Id(0));
