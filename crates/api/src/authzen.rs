@@ -1,6 +1,9 @@
 //! The messages of OpenID AuthZEN 1.0. Unknown fields are ignored, as it demands. So are
 //! `properties` and `context`, unless a store answers: its conditions read them.
 
+mod objects;
+
+use inforce_model::User;
 use inforce_protocol::Position;
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
@@ -13,7 +16,7 @@ use crate::{
 
 /// A subject or a resource. A search leaves out the id of what it looks for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default)]
+#[serde(default, remote = "Self")]
 pub struct Entity {
     /// Such as `user` or `ward`. It has no slash.
     #[serde(rename = "type")]
@@ -29,7 +32,7 @@ pub struct Entity {
 
 /// What a subject does.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default)]
+#[serde(default, remote = "Self")]
 pub struct Action {
     /// An action or a role.
     pub name: String,
@@ -41,6 +44,7 @@ pub struct Action {
 
 /// May this subject do this action to this resource?
 #[derive(Clone, Debug, Default, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Evaluation {
     /// Who acts.
     pub subject: Option<Entity>,
@@ -55,6 +59,7 @@ pub struct Evaluation {
 
 /// Many evaluations, all answered at one position or all refused.
 #[derive(Clone, Debug, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Evaluations {
     /// For the evaluations that have none.
     pub subject: Option<Entity>,
@@ -85,6 +90,7 @@ fn evaluations<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Box<RawValue>>,
 
 /// How to go through many evaluations.
 #[derive(Clone, Copy, Debug, Default, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Options {
     /// When to stop.
     #[serde(default, deserialize_with = "or_default")]
@@ -156,6 +162,7 @@ pub enum Decisions {
 
 /// For which subjects, resources or actions would an evaluation be `true`?
 #[derive(Clone, Debug, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Search {
     /// Who acts.
     pub subject: Entity,
@@ -171,6 +178,7 @@ pub struct Search {
 
 /// Which results to list.
 #[derive(Clone, Debug, Default, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct PageRequest {
     /// The `next_token` of the page before.
     pub token: Option<String>,
@@ -238,10 +246,14 @@ impl Entity {
 
     /// The object of a model that it stands for.
     fn object(&self, what: &str) -> Result<Name, Problem> {
-        if self.kind.contains(':') || self.id.contains('#') {
+        let object = format!("{}:{}", self.kind, self.id);
+        // A guest's id has a `#` too, and is read as no userset.
+        let is_userset = self.id.contains('#')
+            && !User::parse_known(&object, &|_| false).is_ok_and(|it| it.relation.is_none());
+        if self.kind.contains(':') || is_userset {
             return Err(malformed(what, "a type may have no `:`, and an id no `#`"));
         }
-        format!("{}:{}", self.kind, self.id).parse().map_err(|error| malformed(what, error))
+        object.parse().map_err(|error| malformed(what, error))
     }
 
     fn typed(&self) -> TypedId<'_> {

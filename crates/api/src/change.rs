@@ -240,6 +240,7 @@ struct Fields {
     subject: Option<Name>,
     action: Option<Name>,
     resource: Option<Name>,
+    #[serde(default, deserialize_with = "crate::time::expiry")]
     expires_at: Option<Timestamp>,
     group: Option<Name>,
     groups: Option<Name>,

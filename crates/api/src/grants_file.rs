@@ -38,6 +38,16 @@ fn looks_damaged(name: &str) -> bool {
     name.contains(|it: char| it.is_control() && it != '\t' || it == char::REPLACEMENT_CHARACTER)
 }
 
+/// Whether a spreadsheet, a database or a script writes `name` for a value that it lacks. It must then be quoted.
+fn looks_missing(name: &str) -> bool {
+    match name {
+        "#N/A" | "#NAME?" | "N/A" | "NA" | "<NA>" | "NaN" | "None" | "undefined" => true,
+        "NULL" | "null" | "(null)" | "[NULL]" | "\\N" => true,
+        // Such as `#REF!` and `#DIV/0!`, in any language.
+        _ => name.starts_with('#') && name.ends_with('!'),
+    }
+}
+
 fn quoted(cell: &str) -> String {
     format!("\"{}\"", cell.replace('"', "\"\""))
 }

@@ -98,7 +98,7 @@ pub use stores::{
     BadUlid, BoundGroups, ExportQuery, ListedTuple, ModelInfo, ModelJson, ModelQuery, StoreInfo,
     StoresPage, StoresQuery, TuplesPage, TuplesQuery, Ulid,
 };
-pub use time::{time, unix_ms};
+pub use time::{parse_time, time, unix_ms};
 pub use typed::{ADOPTABLE, BadTypedId, DEACTIVATED, TypedId};
 pub use write::{
     MAX_CHANGES, MAX_LISTED_ACTIONS, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, Spread, Stage,

@@ -37,6 +37,23 @@ fn a_change_that_is_not_exactly_understood_is_refused() {
 }
 
 #[test]
+fn the_end_of_the_year_9999_is_the_last_time_that_there_is() {
+    let expiring = |time: &str| {
+        let grant = r#""op":"grant","subject":"a","action":"b","resource":"c""#;
+        decode(&format!(r#"{{{grant},"expires_at":"{time}"}}"#)).map(|it| it.changes)
+    };
+    let last = expiring("9999-12-30T22:00:00Z").unwrap();
+    for never in ["9999-12-31T23:59:59Z", "9999-12-31T23:59:59.9999999-08:00", "9999-12-31 00:00Z"]
+    {
+        assert_eq!(expiring(never).unwrap(), last, "{never}");
+    }
+    for bad in ["9999-12-32T00:00:00Z", "9999-12-31T23:59:59", "9999-12-31", "-009999-01-01T00:00Z"]
+    {
+        assert!(expiring(bad).is_err(), "{bad}");
+    }
+}
+
+#[test]
 fn a_request_holds_up_to_the_limit_of_changes() {
     let changes = |count| vec![r#"{"op":"resume","subject":"a"}"#; count].join(",");
     assert_eq!(decode(&changes(MAX_CHANGES)).unwrap().changes.len(), MAX_CHANGES);

@@ -28,6 +28,14 @@ fn a_saved_file_gives_the_grants_of_the_clean_one() {
         CLEAN.replace("subject,action,resource", "Subject,ACTION,Resource"),
         CLEAN.replace("ana", "-------,------,--------\nana"),
         before_zoe("subject,action,resource\n"),
+        before_zoe(":--,:-:,--:\n"),
+        before_zoe("=======,======,========\n"),
+        before_zoe("-------+------+--------\n"),
+        before_zoe("-,-,-\n"),
+        "| subject | action | resource |\n|:--|:-:|-:|\n| ana | read | ward/4 |\n|zoë|read|ward/5|"
+            .into(),
+        ",subject,action,resource\n0,ana,read,ward/4\n17,zoë,read,ward/5\n".into(),
+        "\"\",subject,action,resource\n\"1\",ana,read,ward/4\n\"2\",zoë,read,ward/5\n".into(),
         before_zoe("\u{feff}\"Subject\",\"Action\",\"Resource\"\n"),
         "resource,subject,action\nward/4,ana,read\naction,resource,subject\nread,ward/5,zoë".into(),
     ] {
@@ -49,6 +57,14 @@ fn a_file_that_needs_a_guess_is_refused_by_line_and_cause() {
         (CLEAN.replace("resource", "resource,until"), "line 1: the column \"until\""),
         (CLEAN.replace("resource", "resource,subject"), "line 1: the column \"subject\""),
         (CLEAN.replace("ward/5", "ward/5,2020"), "line 3: a row must have exactly 3"),
+        (CLEAN.replace("zoë", "#N/A"), "line 3: subject: \"#N/A\" stands for a missing value"),
+        (CLEAN.replace("ward/4", "NULL"), "line 2: resource: \"NULL\" stands for a missing"),
+        (CLEAN.replace("ana,read", "ana,\\N"), "line 2: action: \"\\\\N\" stands for a missing"),
+        (
+            ",subject,action,resource\nleft,ana,read,ward/4".into(),
+            "line 2: a row must have exactly 3 fields, and \"left\" is under no header",
+        ),
+        ("subject,action,resource,\nana,read,ward/4,0".into(), "line 2: a row must have exactly 3"),
         (format!("Night shift\n{CLEAN}"), "line 1: the header must be"),
         (format!("reported_{CLEAN}"), "line 1: it is a report"),
         (format!("{CLEAN}reported_{CLEAN}"), "line 4: it is a report"),
@@ -76,4 +92,14 @@ fn an_export_that_is_cut_anywhere_grants_nothing() {
         let joined = [&export[..length], &export].concat();
         assert!(length == 0 || read(joined).is_err(), "cut at {length}, and joined to another");
     }
+}
+
+#[test]
+fn a_name_that_looks_like_a_missing_value_is_read_if_it_is_quoted_or_exported() {
+    let grants = ["NULL", "#N/A"].map(|it| Grant::new(it, "read", "ward/4").unwrap());
+    let mut file = GrantsWriter::new(Vec::new());
+    grants.iter().for_each(|it| file.write(&it.subject, &it.action, &it.resource).unwrap());
+    assert_eq!(read(file.finish().unwrap()).unwrap(), grants);
+    let unquoted = "\"subject\",action,resource\nNULL,read,ward/4\n#N/A,read,ward/4\n\n";
+    assert_eq!(read(unquoted).unwrap(), grants);
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use inforce_api::client::Client;
-use inforce_api::{Timestamp, unix_ms};
+use inforce_api::{Timestamp, parse_time, unix_ms};
 use inforce_protocol::LeaseLength;
 
 use crate::failure::BadInput;
@@ -80,7 +80,7 @@ impl FromStr for When {
 
     fn from_str(text: &str) -> Result<Self> {
         let time = humantime::parse_duration(text).map(Self::Span);
-        let time = time.or_else(|_| text.parse().map(Self::At));
+        let time = time.or_else(|_| parse_time(text).map(Self::At));
         time.context("give a time such as 12h or 7d, or 2030-01-31T17:00:00Z")
     }
 }

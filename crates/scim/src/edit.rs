@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::filter::Filter;
 use crate::schema::items;
 use crate::{Error, Object};
 
@@ -22,6 +23,9 @@ pub(crate) enum Edit {
     Amend(Selector, Object),
     /// Takes the selected items out of a list.
     Drop(Selector),
+    /// Replaces these parts in the items that match, or with none takes those out. Only a selector
+    /// says what a new item would be like, so this one adds none. It needs cluster version 13.
+    Matching(Filter, Option<Object>),
 }
 
 /// Selects the items that have all of these parts.
@@ -29,7 +33,14 @@ pub(crate) type Selector = Object;
 
 impl Edit {
     pub(crate) fn apply(&self, name: &str, attributes: &mut Object) -> Result<(), Error> {
-        let value = pruned(self.applied_to(attributes.remove(name).unwrap_or_default()));
+        let old = attributes.remove(name).unwrap_or_default();
+        if let Self::Matching(filter, Some(parts)) = self
+            && !parts.values().all(Value::is_null)
+            && !items(&old).iter().any(|item| filter.matches(item))
+        {
+            return Err(Error::NoTarget);
+        }
+        let value = pruned(self.applied_to(old));
         if value.as_ref().is_some_and(|value| items(value).len() > MAX_ITEMS) {
             return Err(Error::Value(name.to_owned()));
         }
@@ -46,6 +57,11 @@ impl Edit {
                 list.extend(items(new).iter().filter(|it| !items(&old).contains(it)).cloned());
             }
             Self::Drop(selector) => list.retain(|item| !selects(selector, item)),
+            Self::Matching(filter, None) => list.retain(|item| !filter.matches(item)),
+            Self::Matching(filter, Some(parts)) => {
+                let matching = list.iter_mut().filter(|item| filter.matches(item));
+                matching.for_each(|item| *item = merged(item, parts));
+            }
             Self::Amend(selector, parts) => {
                 let adds = !parts.values().all(Value::is_null);
                 if adds && !list.iter().any(|item| selects(selector, item)) {

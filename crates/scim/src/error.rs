@@ -12,14 +12,14 @@ pub enum Error {
     Syntax(String),
     /// The filter is malformed, or cannot be judged by what is kept.
     #[error(
-        "a filter is malformed or too long, or compares what is not kept here; select members by `value` with `eq` or `ne`, and emails with `eq`"
+        "a filter is malformed or too long, or compares what is not kept here; select members by `value` with `eq` or `ne`"
     )]
     Filter,
     /// The path of a patch is malformed, or names no attribute.
     #[error("a path is malformed, or names no attribute")]
     Path,
-    /// A removal has no path.
-    #[error("`remove` needs a path")]
+    /// A removal has no path, or a filter has nothing to replace.
+    #[error("`remove` needs a path, and `replace` an item that its filter matches")]
     NoTarget,
     /// The value of this attribute is missing, too long or of the wrong type.
     #[error("the value of `{0}` is missing, too long or of the wrong type")]

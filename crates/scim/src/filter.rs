@@ -1,20 +1,44 @@
 //! Filters that have been checked against the schema, and what they match.
 
 use inforce_ledger::fold_case;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::path::{Expression, Operator, Path};
 use crate::schema::{Attribute, Shape, items};
 
+/// The log holds only those on an email.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Filter {
     Or(Vec<Self>),
     And(Vec<Self>),
     Not(Box<Self>),
-    Present(&'static Attribute),
+    Present(#[serde(with = "part_of_email")] &'static Attribute),
     /// Compares an attribute that has no parts.
-    Compare(&'static Attribute, Operator, Value),
+    Compare(#[serde(with = "part_of_email")] &'static Attribute, Operator, Value),
     /// An object, or some item of a list, has parts that match.
+    #[serde(skip)]
     Item(&'static Attribute, Box<Self>),
+}
+
+mod part_of_email {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use crate::Kind;
+    use crate::schema::{Attribute, EMAILS};
+
+    pub(super) fn serialize<S: Serializer>(part: &Attribute, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(part.name)
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<&'static Attribute, D::Error> {
+        let name = String::deserialize(from)?;
+        let part = Kind::User.attribute(EMAILS).and_then(|emails| emails.part(&name));
+        part.ok_or_else(|| Error::custom("an email has no such part"))
+    }
 }
 
 /// Finds an attribute of a resource, or a part of an attribute.

@@ -3,6 +3,7 @@
 //! It takes the whole grammar of §3.4.2.2 and §3.5.2, and 3 things that providers send besides:
 //! strings in single quotes, strings without quotes, and a dot after the schema's URN.
 
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::Kind;
@@ -33,7 +34,7 @@ pub(crate) enum Expression<'a> {
     Compare(Path<'a>, Operator, Value),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Operator {
     Equal,
     NotEqual,

@@ -15,12 +15,13 @@ pub(crate) const GROUPS: &str = "groups";
 pub(crate) const ID: &str = "id";
 pub(crate) const MEMBERS: &str = "members";
 
+#[derive(Debug)]
 pub(crate) struct Attribute {
     pub(crate) name: &'static str,
     pub(crate) shape: Shape,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum Shape {
     /// Compared without regard to case.
     Text,

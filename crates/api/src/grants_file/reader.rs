@@ -3,12 +3,15 @@
 use std::io::Read;
 
 use super::rows::{Cell, Quoting, Rows};
-use super::{BadRow, COLUMNS, EXPORT_HEADER, REPORT_COLUMN, looks_damaged, unpadded};
+use super::{
+    BadRow, COLUMNS, EXPORT_HEADER, REPORT_COLUMN, looks_damaged, looks_missing, unpadded,
+};
 use crate::{Grant, Name};
 
 const NO_HEADER: &str = "the header must be `subject,action,resource`";
 const REPORT: &str = "it is a report, which lacks expiries and lock-outs: \
                       export without --csv, or with for_import=true";
+const NOT_3: &str = "a row must have exactly 3 fields";
 const CUT_EXPORT: &str = "the export is incomplete: an empty line must follow its last row";
 
 /// Reads the grants of a file, one at a time. It buffers its input, which must be UTF-8.
@@ -64,7 +67,7 @@ impl<R: Read> GrantsReader<R> {
                     None => continue,
                     // Some tools name the delimiter for Excel, as in `sep=;`.
                     Some("sep=") if self.header.is_none() => continue,
-                    // Databases' consoles underline the header.
+                    // Databases' consoles and Markdown underline the header.
                     Some(first) if is_rule(first) && filled.clone().all(is_rule) => continue,
                     Some(first) if self.header.is_none() || is_header(first, filled) => {
                         self.header = Some(Header::read(cells).map_err(|why| rows.bad(why))?);
@@ -75,7 +78,8 @@ impl<R: Read> GrantsReader<R> {
                 }
             }
             let header = self.header.expect("the first row that has text is taken as the header");
-            return header.names(cells).map(|names| Some(take(names))).map_err(|why| rows.bad(why));
+            let names = header.names(cells, self.is_in_export).map_err(|why| rows.bad(why))?;
+            return Ok(Some(take(names)));
         }
     }
 }
@@ -104,7 +108,12 @@ fn is_header<'a>(first: &str, rest: impl Iterator<Item = &'a str>) -> bool {
 }
 
 fn is_rule(cell: &str) -> bool {
-    cell.len() > 2 && cell.bytes().all(|it| it == b'-')
+    cell.chars().all(|it| matches!(it, '-' | ':' | '=' | '+' | '_' | ' ' | '–' | '—' | '─'..='╿'))
+}
+
+/// As much of a cell as a message shows.
+fn start_of(cell: &str) -> String {
+    cell.chars().take(40).collect()
 }
 
 impl Header {
@@ -122,7 +131,7 @@ impl Header {
                 _ => unknown = unknown.or(Some(name)),
             }
         }
-        match (places, unknown.map(|name| String::from_iter(name.chars().take(40)))) {
+        match (places, unknown.map(start_of)) {
             ([Some(subject), Some(action), Some(resource)], None) => {
                 Ok(Self { places: [subject, action, resource], is_padded })
             }
@@ -137,27 +146,45 @@ impl Header {
         }
     }
 
-    fn names<'a>(self, cells: impl Iterator<Item = Cell<'a>>) -> Result<[&'a str; 3], String> {
+    /// An export has only names that a cluster has held, so none of them stands for a missing value.
+    fn names<'a>(
+        self,
+        cells: impl Iterator<Item = Cell<'a>>,
+        is_exported: bool,
+    ) -> Result<[&'a str; 3], String> {
         let mut names = [None; 3];
-        let mut has_more = false;
+        let mut stray = None;
         for (place, cell) in cells.enumerate() {
             if cell.quoting == Quoting::Unclosed {
                 return Err("a quote is never closed".into());
             }
+            let text = unpadded(cell.text);
             match self.places.iter().position(|&it| it == place) {
+                Some(column)
+                    if looks_missing(text) && cell.quoting == Quoting::Bare && !is_exported =>
+                {
+                    return Err(format!(
+                        "{}: {text:?} stands for a missing value: fill it in, or quote the name if it is right",
+                        COLUMNS[column]
+                    ));
+                }
                 Some(column) => {
                     let name =
                         self.name(&cell).map_err(|why| format!("{}: {why}", COLUMNS[column]));
                     names[column] = Some(name?);
                 }
-                None => has_more |= !unpadded(cell.text).is_empty(),
+                None if text.is_empty() => {}
+                // pandas and R number the rows in a first column that has no name.
+                None if place == 0 && text.bytes().all(|it| it.is_ascii_digit()) => {}
+                None => stray = stray.or(Some(text)),
             }
         }
-        match names {
-            [Some(subject), Some(action), Some(resource)] if !has_more => {
+        match (names, stray) {
+            (_, Some(text)) => Err(format!("{NOT_3}, and {:?} is under no header", start_of(text))),
+            ([Some(subject), Some(action), Some(resource)], None) => {
                 Ok([subject, action, resource])
             }
-            _ => Err("a row must have exactly 3 fields".into()),
+            _ => Err(NOT_3.into()),
         }
     }
 

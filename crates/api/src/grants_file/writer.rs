@@ -3,7 +3,10 @@
 use std::borrow::Cow;
 use std::io::{self, BufWriter, Write};
 
-use super::{BUFFER_BYTES, COLUMNS, EXPORT_HEADER, REPORT_COLUMN, looks_damaged, quoted, unpadded};
+use super::{
+    BUFFER_BYTES, COLUMNS, EXPORT_HEADER, REPORT_COLUMN, looks_damaged, looks_missing, quoted,
+    unpadded,
+};
 
 /// Writes grants as CSV. It buffers its output.
 pub struct GrantsWriter<W: Write> {
@@ -42,7 +45,8 @@ impl<W: Write> GrantsWriter<W> {
             writeln!(self.file, "{}", if self.is_export { EXPORT_HEADER } else { &header })?;
         }
         for (name, end) in [(subject, b","), (action, b","), (resource, b"\n")] {
-            let is_doubtful = unpadded(name).len() < name.len() || looks_damaged(name);
+            let is_doubtful =
+                unpadded(name).len() < name.len() || looks_damaged(name) || looks_missing(name);
             if is_doubtful || self.dialect.should_quote(name.as_bytes()) {
                 self.file.write_all(quoted(name).as_bytes())?;
             } else {

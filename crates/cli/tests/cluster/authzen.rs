@@ -65,6 +65,8 @@ async fn a_malformed_evaluation_is_a_400_and_never_another_name() {
         ("subject", json!({"id": "ana"}), 400, Value::Null),
         ("subject", json!({"type": "user"}), 400, Value::Null),
         ("subject", json!("ana"), 400, Value::Null),
+        ("subject", json!(["user", "ana"]), 400, Value::Null),
+        ("action", json!(["read"]), 400, Value::Null),
         ("action", json!({}), 400, Value::Null),
         ("action", json!({"name": 7}), 400, Value::Null),
         ("resource", Value::Null, 400, Value::Null),
@@ -72,6 +74,11 @@ async fn a_malformed_evaluation_is_a_400_and_never_another_name() {
         let asked = with(reads("ana", "4"), field, value);
         let answer = evaluate(&cluster, "evaluation", &asked).await;
         assert_eq!((answer.0, &answer.1["decision"]), (status, &decision), "{asked}");
+    }
+    let parts =
+        ["subject", "action", "resource", "context"].map(|it| reads("ana", "4")[it].clone());
+    for endpoint in ["evaluation", "evaluations"] {
+        assert_eq!(evaluate(&cluster, endpoint, &json!(parts)).await.0, 400);
     }
     let untyped = agent(&cluster, Method::POST, "/access/v1/evaluation");
     assert_eq!(reply(untyped.body(reads("ana", "4").to_string())).await.0, 400);
@@ -181,6 +188,31 @@ async fn searches_list_what_evaluations_allow() {
     }
     let without_id = cluster.http(0, Method::POST, "/access/v1/search/subject");
     assert_eq!(reply(without_id.json(&reads("", ""))).await.0, 400);
+}
+
+#[tokio::test]
+async fn a_pages_token_goes_on_only_with_its_own_search() {
+    let cluster = Cluster::start(0).await;
+    let wards = ["ward/4", "ward/5"];
+    let grants = ["ana", "bo"].map(|who| wards.map(|it| Grant::new(who, "read", it).unwrap()));
+    cluster.write(grants.concat().into_iter().map(Grant::grant)).await;
+    let page = async |sought: &str, asked: Value, page: Value| {
+        let request = cluster.http(0, Method::POST, &format!("/access/v1/search/{sought}"));
+        reply(request.json(&with(asked, "page", page))).await
+    };
+    let asked = reads("ana", "4");
+    let first = page("resource", asked.clone(), json!({"limit": 1})).await.1;
+    let next = json!({"token": first["page"]["next_token"]});
+    let second = page("resource", asked.clone(), next.clone()).await.1;
+    assert_eq!(second["results"], json!([entity("ward", "5")]));
+    for (sought, other) in [
+        ("resource", reads("bo", "4")),
+        ("resource", with(asked.clone(), "action", json!({"name": "write"}))),
+        ("resource", with(asked.clone(), "resource", entity("bed", "4"))),
+        ("subject", asked),
+    ] {
+        assert_eq!(page(sought, other.clone(), next.clone()).await.0, 400, "{sought}: {other}");
+    }
 }
 
 #[tokio::test]

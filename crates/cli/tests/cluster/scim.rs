@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use inforce_api::{AuditOutcome, AuditQuery, Change, WriteRequest};
 use inforce_faults::{Flow, Wipe};
+use inforce_protocol::Version;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -142,6 +143,40 @@ async fn a_deactivation_that_is_repeated_by_hand_shows_and_outlasts_other_update
     assert_eq!(provider.send(Method::PUT, &ana, read).await.0, 200);
     provider.patch(&ana, json!({"op": "replace", "path": "displayName", "value": "Ana"})).await;
     assert_eq!(worker.check(&reader("ana")).await, Deny);
+}
+
+#[tokio::test]
+async fn a_path_may_end_in_a_slash_and_a_wrong_one_gets_scims_own_error() {
+    let cluster = Cluster::start(0).await;
+    let provider = cluster.provider();
+    let (_, id) = provider.create("Users/", json!({"userName": "ana"})).await;
+    let ana = format!("Users/{}/", id.as_str().unwrap());
+    provider.patch(&ana, active(false)).await;
+    assert_eq!(provider.get("Users/?count=1").await.1["Resources"][0]["active"], false);
+    assert_eq!(provider.get("ServiceProviderConfig/").await.0, 200);
+    for wrong in ["", "/Users", &format!("{ana}emails")] {
+        assert_eq!(provider.get(wrong).await.1["status"], "404", "{wrong}");
+    }
+    assert_eq!(provider.send(Method::DELETE, "Users", Value::Null).await.1["status"], "405");
+}
+
+#[tokio::test]
+async fn a_filter_that_the_last_release_cannot_apply_waits_for_the_upgrade() {
+    let remove = json!({"op": "remove", "path": "emails[value ew \"clinic\"]"});
+    for (version, status) in [(Version::THIRD, 400), (Version::FOURTH, 200)] {
+        let cluster = Cluster::start_with(|config| {
+            config.servers = 0;
+            config.node_args = vec![format!("--max-version={version}")];
+        })
+        .await;
+        let provider = cluster.provider();
+        let user = json!({"userName": "ana", "emails": [{"value": "ana@clinic"}]});
+        let (ana, _) = provider.create("Users", user).await;
+        assert_eq!(provider.send(Method::PATCH, &ana, patch(remove.clone())).await.0, status);
+        let both = json!({"Operations": [remove, active(false)]});
+        let (_, user) = provider.send(Method::PATCH, &ana, both).await;
+        assert_eq!((&user["active"], user["emails"].is_null()), (&json!(false), status == 200));
+    }
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::{FromRequest, FromRequestParts, Request, State};
 use axum::{Json, middleware};
-use inforce_api::authzen::{Action, Context, Found, Page, PageRequest, Results, Search};
+use inforce_api::authzen::{Action, Context, Found, Page, Results, Search};
 use inforce_api::{Name, PageSize, Problem, TypedId};
 use inforce_http::Failures;
 use inforce_http::authzen::{echo_request_id, expect_json};
@@ -20,6 +20,10 @@ const DEFAULT_LIMIT: usize = 1_000;
 
 /// A token is this and then the last name listed. So it works on any node, and is never empty.
 const TOKEN_PREFIX: &str = "after:";
+
+/// This and a digest of the search follow. No name has it, and it sorts before all else, so a node
+/// of release 0.3, which takes all that for the name, goes on at the same place.
+const TOKEN_SEAL: char = '\0';
 
 pub(super) fn routes() -> OpenApiRouter<Arc<Api>> {
     OpenApiRouter::new()
@@ -114,26 +118,38 @@ impl FromRequest<Arc<Api>> for Asked {
         expect_json(&head.headers)?;
         let search = api.documents.json::<Search>(body).await?;
         request_log::note_question(&(&search.subject, &search.action, &search.resource));
-        Ok(Self { caller, window: Window::of(&search.page)?, search })
+        Ok(Self { caller, window: Window::of(head.uri.path(), &search)?, search })
     }
 }
 
 /// Which part of the results a page shows.
 #[derive(Clone)]
 struct Window {
+    /// Tells this search from others.
+    digest: String,
     after: String,
     limit: usize,
 }
 
 impl Window {
-    fn of(page: &PageRequest) -> Result<Self, Problem> {
+    fn of(
+        path: &str,
+        Search { subject, action, resource, page }: &Search,
+    ) -> Result<Self, Problem> {
+        let names = [path, &subject.kind, &subject.id, &action.name, &resource.kind, &resource.id];
+        let digest = blake3::hash(names.join("\0").as_bytes()).to_hex()[..16].to_owned();
         let token = page.token.as_deref().filter(|token| !token.is_empty());
         let after = token
             .unwrap_or(TOKEN_PREFIX)
             .strip_prefix(TOKEN_PREFIX)
             .ok_or_else(|| Problem::bad_request("pass the `next_token` of the page before"))?;
+        let (after, sealed) = after.split_once(TOKEN_SEAL).unwrap_or((after, &digest));
+        if sealed != digest {
+            let detail = "this token is another search's: change nothing else between pages";
+            return Err(Problem::bad_request(detail));
+        }
         let limit = page.limit.unwrap_or(DEFAULT_LIMIT).min(PageSize::MAX.get());
-        Ok(Self { after: after.to_owned(), limit })
+        Ok(Self { after: after.to_owned(), digest, limit })
     }
 
     /// The page of the names that `search` finds and that there is a way to `show`.
@@ -147,7 +163,8 @@ impl Window {
         let is_last = names.len() <= self.limit;
         names.truncate(self.limit);
         let last = names.last().map_or(self.after.as_str(), Name::as_str);
-        let next_token = if is_last { String::new() } else { format!("{TOKEN_PREFIX}{last}") };
+        let token = format!("{TOKEN_PREFIX}{last}{TOKEN_SEAL}{}", self.digest);
+        let next_token = if is_last { String::new() } else { token };
         let results = names.iter().filter_map(|name| show(name)).collect();
         Results { page: Page { next_token }, context: Context::Position(pin.position()), results }
     }

@@ -12,6 +12,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use axum::routing::any;
 use inforce_api::{Problem, ProblemKind};
 use inforce_http::{BaseUrl, Charge, Path, Query};
 use inforce_scim::{Error, Id, Kind, View};
@@ -19,7 +20,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use utoipa::openapi::{self, Content, ObjectBuilder, RefOr, ResponseBuilder};
 use utoipa::{IntoParams, IntoResponses};
-use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouter};
 use utoipa_axum::routes;
 
 use super::Api;
@@ -29,22 +30,38 @@ use super::auth::Caller;
 pub(super) const BASE: &str = "/scim/v2";
 
 pub(super) fn routes() -> OpenApiRouter<Arc<Api>> {
-    let routes = OpenApiRouter::new()
-        .routes(routes!(reads::list_resources, writes::create_resource))
-        .routes(routes!(
+    let endpoints = [
+        routes!(reads::list_resources, writes::create_resource),
+        routes!(
             reads::get_resource,
             writes::replace_resource,
             writes::patch_resource,
             writes::delete_resource
-        ))
-        .routes(routes!(reads::search_resources))
-        .routes(routes!(reads::search_all_resources))
-        .routes(routes!(reads::service_provider_config))
-        .routes(routes!(reads::resource_types))
-        .routes(routes!(reads::resource_type))
-        .routes(routes!(reads::schemas))
-        .routes(routes!(reads::schema));
-    OpenApiRouter::new().nest(BASE, routes)
+        ),
+        routes!(reads::search_resources),
+        routes!(reads::search_all_resources),
+        routes!(reads::service_provider_config),
+        routes!(reads::resource_types),
+        routes!(reads::resource_type),
+        routes!(reads::schemas),
+        routes!(reads::schema),
+    ];
+    let not_found = async || Failure(Error::NotFound);
+    let routes = endpoints.into_iter().fold(OpenApiRouter::new(), add_endpoint).fallback(not_found);
+    OpenApiRouter::new().nest(BASE, routes).route(&format!("{BASE}/"), any(not_found))
+}
+
+/// Some clients end each path with a slash. To them, a 404 for a deletion says that it is done.
+fn add_endpoint(
+    routes: OpenApiRouter<Arc<Api>>,
+    (schemas, paths, handler): UtoipaMethodRouter<Arc<Api>>,
+) -> OpenApiRouter<Arc<Api>> {
+    let handler = handler.fallback(async || {
+        Failure::from(Problem::new(ProblemKind::MethodNotAllowed, "this path takes other methods"))
+    });
+    let with_slash =
+        |routes: OpenApiRouter<_>, path| routes.route(&format!("{path}/"), handler.clone());
+    paths.paths.keys().fold(routes, with_slash).routes((schemas, paths, handler))
 }
 
 /// A request by someone who seems to have the right `provision`. That is judged again at the

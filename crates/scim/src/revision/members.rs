@@ -10,7 +10,7 @@ use crate::schema::{MEMBERS, field, items, member, member_part};
 use crate::{Error, Id};
 
 /// In one alternative of a filter. Any number of alternatives may be joined with `or`.
-const MAX_TESTS: usize = 32;
+pub(super) const MAX_TESTS: usize = 32;
 
 impl Revision {
     /// Obeys all of one operation that it can read. `passes` counts filters that select "all but".

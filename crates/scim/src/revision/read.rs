@@ -7,8 +7,9 @@
 use serde_json::Value;
 
 use super::Revision;
-use super::members::member_id;
+use super::members::{MAX_TESTS, member_id};
 use crate::edit::{Edit, MAX_ITEMS, Selector};
+use crate::filter::Filter;
 use crate::path::{Expression, Operator, Path, is_extension};
 use crate::schema::{ACTIVE, Attribute, GROUPS, ID, MEMBERS, Shape, field, is_dropped, items};
 use crate::{Error, Kind, Object};
@@ -41,8 +42,7 @@ pub(super) enum Op {
 impl Revision {
     /// The body of a POST.
     pub fn of_document(kind: Kind, document: &Object) -> Result<Self, Unreadable> {
-        let Reader { revision, error, .. } =
-            Reader::of_document(kind, document, kind == Kind::Group);
+        let Reader { revision, error, .. } = Reader::of_document(kind, document, true);
         error.map_or(Ok(revision), |error| Err(Unreadable { error, removals: None }))
     }
 
@@ -72,6 +72,14 @@ impl Revision {
         reader.refuse_unknown();
         reader.finish()
     }
+
+    /// The same revision, unless it picks emails by more than `eq`, which release 0.3 cannot apply.
+    pub fn for_third_release(self, kind: Kind) -> Result<Self, Unreadable> {
+        let has_filter = self.edits.iter().any(|it| matches!(it.1, Edit::Matching(..)));
+        let error =
+            has_filter.then(|| syntax("until all nodes are upgraded, pick emails with `eq`"));
+        Reader { error, ..Reader::new(kind, self) }.finish()
+    }
 }
 
 struct Reader {
@@ -93,7 +101,7 @@ impl Reader {
 
     /// Providers put attributes of their own in a document. One can be a misspelling of what decides
     /// access only if the document lacks that. A new group has nobody to lose.
-    fn of_document(kind: Kind, document: &Object, is_new_group: bool) -> Self {
+    fn of_document(kind: Kind, document: &Object, is_new: bool) -> Self {
         let whole = Revision {
             is_whole: true,
             clears_members: true,
@@ -102,6 +110,10 @@ impl Reader {
         };
         let mut reader = Self::new(kind, whole);
         reader.attributes(Op::Replace, document);
+        // RFC 7644 §3.5.1: a replacement clears an attribute by giving it as null.
+        reader.revision.removes_active =
+            !is_new && reader.revision.sets(ACTIVE) == Some(&Value::Null);
+        let is_new_group = is_new && kind == Kind::Group;
         if reader.revision.active().is_none() && reader.revision.omits_members && !is_new_group {
             reader.refuse_unknown();
         }
@@ -180,10 +192,12 @@ impl Reader {
         let edits = self.revision.edits.len();
         values.iter().for_each(|(path, value)| self.keyed_attribute(op, path, value));
         // An object has no order, so of 2 spellings of `active` the one that deactivates counts.
-        let deactivates = |(name, edit): &(String, Edit)| {
-            name == ACTIVE && matches!(edit, Edit::Set(Value::Bool(false)))
+        let strictness = |(name, edit): &(String, Edit)| match edit {
+            Edit::Set(Value::Null) if name == ACTIVE => 1,
+            Edit::Set(Value::Bool(false)) if name == ACTIVE => 2,
+            _ => 0,
         };
-        self.revision.edits[edits..].sort_by_key(deactivates);
+        self.revision.edits[edits..].sort_by_key(strictness);
     }
 
     /// Among a patch's values, a null `active` may remove it, or be a field that a client left unset.
@@ -319,18 +333,14 @@ fn edits(op: Op, to: &Attribute, path: &Path<'_>, value: &Value) -> Result<Vec<E
     }
     let part = path.part.map(|part| only_part(to, part, value)).transpose()?;
     Ok(vec![match (to.shape, &path.selector, part) {
-        (Shape::List(_), Some(selector), part) => {
-            let edit = |selector| match (&part, items(value)) {
-                (Some(part), _) => Ok(Edit::Amend(selector, part.clone())),
-                (None, []) => Ok(Edit::Drop(selector)),
-                (None, [item]) => Ok(Edit::Amend(selector, to.read_parts(item)?)),
-                (None, _) => Err(to.bad_value()),
+        (Shape::List(_), Some(filter), part) => {
+            let parts = match (part, items(value)) {
+                (Some(part), _) => Some(part),
+                (None, []) => None,
+                (None, [item]) => Some(to.read_parts(item)?),
+                (None, _) => return Err(to.bad_value()),
             };
-            return selectors(to, selector)?
-                .into_iter()
-                .filter(|it| !it.is_empty())
-                .map(edit)
-                .collect();
+            return edits_of_items(to, filter, parts);
         }
         (Shape::List(_), None, Some(part)) => Edit::Amend(Selector::new(), part),
         (Shape::List(_), None, None) if op == Op::Add => Edit::Append(to.read(value)?),
@@ -339,6 +349,27 @@ fn edits(op: Op, to: &Attribute, path: &Path<'_>, value: &Value) -> Result<Vec<E
         (_, None, None) => Edit::Set(to.read(value)?),
         _ => return Err(Error::Path),
     }])
+}
+
+/// Gives `parts` to the items of `list` that a filter picks. With none, it takes those items out.
+fn edits_of_items(
+    list: &Attribute,
+    filter: &Expression<'_>,
+    parts: Option<Object>,
+) -> Result<Vec<Edit>, Error> {
+    let edit = |selector| match &parts {
+        Some(parts) => Edit::Amend(selector, parts.clone()),
+        None => Edit::Drop(selector),
+    };
+    match selectors(list, filter) {
+        Ok(all) => Ok(all.into_iter().filter(|it| !it.is_empty()).map(edit).collect()),
+        Err(Error::Filter) => {
+            let filter = Filter::of(filter, &|it| list.part(it));
+            let filter = filter.filter(|it| it.tests().len() <= MAX_TESTS).ok_or(Error::Filter)?;
+            Ok(vec![Edit::Matching(filter, parts)])
+        }
+        Err(other) => Err(other),
+    }
 }
 
 /// One for each alternative of a filter on the items of `list`.

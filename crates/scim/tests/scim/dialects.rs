@@ -63,6 +63,58 @@ fn only_the_word_true_reactivates() {
 }
 
 #[test]
+fn a_replacement_that_clears_active_deactivates_and_a_creation_does_not() {
+    for mut document in [
+        json!({"active": null}),
+        json!({"active": null, "Active": true}),
+        json!({"Active": null, "active": true}),
+        json!({USER: {"active": null}}),
+        json!({"active": null, "emails": 7}),
+    ] {
+        let mut hospital = Hospital::new();
+        let ana = hospital.create(Kind::User, json!({"userName": "ana", "active": null})).unwrap();
+        hospital.write(vec![reader("ana").grant()]);
+        assert!(hospital.allows("ana"));
+        document["userName"] = "ana".into();
+        hospital.put(ana, document.clone()).unwrap();
+        assert!(!hospital.allows("ana"), "{document}");
+    }
+}
+
+#[test]
+fn any_filter_picks_the_items_of_a_list() {
+    let emails = json!([
+        {"type": "work", "value": "a@clinic"},
+        {"type": "work", "value": "a@agency", "primary": true},
+        {"type": "home", "value": "b@clinic"},
+    ]);
+    let remove = |filter: &str| json!({"op": "remove", "path": format!("emails[{filter}]")});
+    let rename = |filter: &str| json!({"op": "replace", "path": format!("emails[{filter}].value"), "value": "c"});
+    let deepest =
+        format!("{}primary pr{}", "type eq x or type pr and not (".repeat(15), ")".repeat(15));
+    for (operation, expected) in [
+        (remove("type eq \"work\" and value ew \"CLINIC\""), Ok("a@agency b@clinic")),
+        (remove("primary pr or value sw \"b\""), Ok("a@clinic")),
+        (remove("not (type eq \"home\")"), Ok("b@clinic")),
+        (remove("value co \"z\""), Ok("a@clinic a@agency b@clinic")),
+        (remove(&deepest), Ok("a@agency")),
+        (rename("type ne \"work\""), Ok("a@clinic a@agency c")),
+        (rename("value co \"z\""), Err(Error::NoTarget)),
+        (remove("shoe gt 9"), Err(Error::Filter)),
+        (remove(&["type pr"; 33].join(" and ")), Err(Error::Filter)),
+    ] {
+        let mut hospital = Hospital::new();
+        let ana = hospital.create(Kind::User, json!({"userName": "a", "emails": emails})).unwrap();
+        let left = hospital.patch(ana, json!([operation])).map(|()| hospital.get(ana));
+        let values = |user: Value| {
+            let emails = user["emails"].as_array().unwrap().iter();
+            Vec::from_iter(emails.map(|it| it["value"].as_str().unwrap())).join(" ")
+        };
+        assert_eq!(left.map(values), expected.map(String::from), "{operation}");
+    }
+}
+
+#[test]
 fn a_password_never_reaches_the_log() {
     let document = json!({"userName": "ana", "password": "hunter2", ENTERPRISE: {"x": "hunter2"}});
     let patch = json!({"Operations": [{"op": "replace", "path": "password", "value": "hunter2"}]});
