@@ -2,7 +2,7 @@
 
 **Decision.** A cache counts the holds that each entry takes away, and sends that tally ahead of its report. Tallies travel under their cache's name, and no report or vouch waits for a hold.
 
-**Status: stands.** [The rules](../docs/rules.md) L1 to L7 state it, and promise 20 of [the guarantees](../docs/guarantees.md) follows from them.
+**Status: stands.** [The rules](../docs/rules.md) L1 to L7 state it, [a later page](missing-servers.md) adds L8, and promise 20 of [the guarantees](../docs/guarantees.md) follows from them.
 
 ## What was chosen, and what was not
 
@@ -12,7 +12,7 @@
 | Rolls of the caches with holds, and a cover before the first hold | counting every fenced server as unheard | In a large fleet some server is always silent, so no receipt would ever be clean. |
 | One stream for a process | a stream for each hold | 10,000 holds would need 40,000 heartbeats a second. |
 | Filing a hold under the stretches of keys that its answer read | filing it under ids | Every write to a large group would check all its members' holds again. |
-| Keeping entries apart only while some cache has holds | always keeping them apart | A fleet without holds goes on applying joined ranges. |
+| Keeping entries apart only while some cache may have holds | always keeping them apart | A fleet without holds goes on applying joined ranges. |
 | Permission in the server's certificate | a setting in the log | A relay can decide from the link alone. |
 
 A node stops waiting for a closing hold after 1.25 s. Without that, a server that died in mid-close made every retry wait.

@@ -76,6 +76,21 @@ groups:
           summary: "The nodes fail {{ $value | humanizePercentage }} of requests."
           runbook: writes-that-fail
 
+      - alert: InforceServerMissing
+        expr: min(inforce_servers_missing) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A server has fallen silent while it may have sessions open, so no removal is verified."
+          runbook: a-session-that-may-be-open
+
+      - alert: InforceSessionLeftOpen
+        expr: sum(increase(inforce_writes_with_open_holds_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A change has returned while a session that it should end may still be open."
+          runbook: a-session-that-may-be-open
+
       - alert: InforceWritesSlow
         expr: |
           histogram_quantile(0.99, sum by (le) (rate(inforce_write_wait_seconds_bucket[5m]))) > 0.25

@@ -277,6 +277,23 @@ tests:
         eval_time: 26h1m
         exp_samples: [{labels: '{alertname="InforceTokenExpired"}', value: 1}]
 
+  - name: a session is left open, and later a server goes missing
+    interval: 1m
+    input_series:
+      - {series: inforce_writes_with_open_holds_total, values: 0x4 1x35}
+      - {series: 'inforce_servers_missing{instance="1"}', values: 1x40}
+      - {series: 'inforce_servers_missing{instance="2"}', values: 0x19 1x20}
+    promql_expr_test:
+      - expr: &sessions count by (alertname) (ALERTS{alertname=~"InforceSe(ssion|rverMissing).*", alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="InforceSessionLeftOpen"}', value: 1}]
+      - expr: *sessions
+        eval_time: 22m
+        exp_samples: []
+      - expr: *sessions
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="InforceServerMissing"}', value: 1}]
+
   - name: the state grows past three quarters of its ceiling
     interval: 1m
     input_series:

@@ -1,6 +1,6 @@
 # A stuck session on a server that stays cut off is in no receipt
 
-State: open.
+State: mended.
 
 **How it showed.** An independent tester of the core cut off a server whose application ignored its revocation. An offboarding 3 s later was `verified`, with nothing unconfirmed and nobody unheard.
 
@@ -20,7 +20,8 @@ Nor can the server make the two runs alike, since only the application can end i
 
 So one crash spoils every verdict, and the nodes' restart still brings the false one back. It was not kept.
 
-**What a cure would need.** The log would record each server before its first hold, so that no restart forgets it. That server's next agent, or an operator's word that it is gone, would strike it off. That is a new entry and a new command.
-Until that word, every removal would be `unverified`, unless the nodes also learned whose sessions each server has before they began.
+**Fix.** The log [records each agent](../missing-servers.md) before its first hold (L8). While one is on record and on no roll, no removal is `verified`. The agent's report ends that, or its successor's, or `inforce strike-off`.
 
-**Test.** The cluster's `known_issue_a_stuck_session_on_a_server_that_stays_cut_off_is_in_no_receipt`.
+**Test.** The cluster's `sessions::missing`, and the simulation's scene `holds`.
+
+**Cost.** A crash of a server with holds spoils everybody's removals until then. A server's first hold needs a leader.

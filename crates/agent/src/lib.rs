@@ -100,10 +100,6 @@ pub async fn run(
         inforce_http::give_up_kept_socket();
     }
     let drain = port.as_ref().map(|(listener, _)| listener.drain()).unwrap_or_default();
-    let stop = async {
-        stop.await;
-        drain.run().await;
-    };
     let credentials = dialer.credentials().clone();
     let layout = Layout::Shared(place.clone());
     let data = Some(data);
@@ -111,6 +107,11 @@ pub async fn run(
     let trust = clock.trust();
     let config = inforce_cache::Config { dialer, nodes, site, lease, clock, layout, data, share };
     let cache = RunningCache::start(config)?;
+    let stop = async {
+        stop.await;
+        cache.holds().wind_down().await;
+        drain.run().await;
+    };
     started(cache.progress());
     tracing::info!(cache = %place.display(), clock = trust.as_str(), "the agent has started");
     let serve = async {

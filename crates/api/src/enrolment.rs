@@ -37,6 +37,16 @@ pub struct EnrolmentTokens {
     pub tokens: BTreeMap<CacheName, String>,
 }
 
+/// `POST /v1/servers/strike-off`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StrikeOffRequest {
+    /// The missing server.
+    pub server: CacheName,
+    /// Kept in the audit trail.
+    pub reason: Option<Reason>,
+}
+
 /// `POST /v1/servers/revocations`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

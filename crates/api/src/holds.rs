@@ -239,6 +239,9 @@ pub struct HoldsReceipt {
     pub revoked_earlier: Option<u32>,
     /// The servers with holds that have not said whether the write took any of theirs.
     pub servers_unheard: u32,
+    /// So many of those are [missing](crate::Status::missing_servers), so a repeat will not help.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub servers_missing: Option<u32>,
     /// If there are some: this long after the reply, any such hold has been revoked there too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unheard_end_within_ms: Option<u32>,

@@ -53,7 +53,9 @@ pub use check::{
     Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, FallbackChecks, MAX_CHECKS,
     Verdict,
 };
-pub use enrolment::{EnrolmentRequest, EnrolmentTokens, MAX_SERVERS, RevokeServerRequest};
+pub use enrolment::{
+    EnrolmentRequest, EnrolmentTokens, MAX_SERVERS, RevokeServerRequest, StrikeOffRequest,
+};
 pub use explanation::{Because, ExplainQuery, Explanation, HeldTuple};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter, as_text, is_formula};
 pub use holds::{

@@ -48,6 +48,10 @@ pub struct Status {
     /// The servers and relays that hold only some of the stores. Needs `operate`.
     #[serde(default)]
     pub scopes: Vec<ScopeStatus>,
+    /// The servers that have fallen silent while they may have sessions open. No removal is `verified`
+    /// until each has reported, or has been struck off. A name is listed once for each such agent.
+    #[serde(default)]
+    pub missing_servers: Vec<CacheName>,
     /// The caches that a write is waiting for right now. So it is for a relay that is `lagging`.
     pub delaying: Vec<Delay>,
     /// The lengths of the caches' leases. Null if none of them is still running.

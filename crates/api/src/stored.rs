@@ -108,6 +108,8 @@ pub enum Administration {
     Amend { replaces: Vec<String> },
     /// These servers and relays hold only what is in this scope, or else everything.
     SetScope { servers: Vec<CacheName>, relays: Vec<RelayName>, scope: Option<ScopeSpec> },
+    /// The actor's word that these missing `agents` of the server have no session open.
+    StrikeOff { server: CacheName, agents: Vec<String> },
 }
 
 impl Administration {

@@ -154,6 +154,7 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
         | Administration::RevokeServer { .. }
         | Administration::SetCeiling { .. }
         | Administration::SetScope { .. }
+        | Administration::StrikeOff { .. }
         | Administration::RevokeCertificate { .. } => None,
     }
 }

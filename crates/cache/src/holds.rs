@@ -9,6 +9,7 @@
 mod desk;
 mod leftovers;
 mod parking;
+mod record;
 mod sift;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
@@ -19,11 +20,15 @@ use inforce_index::people::fold_subject;
 use inforce_index::relate::Stop;
 use inforce_index::{Watchlist, WriteError, Writer, boottime};
 use inforce_protocol::cache::{Closing, Replica};
-use inforce_protocol::{Blame, GRACE_PERIOD, HOLDS_CURRENT_FOR, Moment, Position, SubjectHash};
+use inforce_protocol::{
+    Blame, GRACE_PERIOD, HOLDS_CURRENT_FOR, Head, Moment, Position, SubjectHash,
+};
+use tokio::sync::oneshot;
 
 pub use self::desk::{Desk, HoldError, HoldTerms, Revocation, RevokeReason, Taken};
 use self::desk::{Request, Taking};
 use self::leftovers::Owner;
+pub(crate) use self::record::Clerk;
 pub(crate) use self::sift::Sifting;
 use self::sift::{Fallen, Loan};
 use crate::inbox::Door;
@@ -38,7 +43,7 @@ const ADMITS_FOR: Duration = Duration::from_micros(500);
 /// A hold that waits for its cover has the relay asked this often.
 const HURRY_EVERY: Duration = Duration::from_millis(15);
 
-/// For this long after its last hold, a cache stays on the rolls, so that the next need not wait.
+/// For this long after its last hold, a cache stays on the rolls and on record, so that the next need not wait.
 const LINGERS_FOR: Duration = Duration::from_secs(10);
 
 /// For this long after its time, a confirmation still shows in the receipt of a retry.
@@ -90,14 +95,19 @@ pub(crate) struct Holds {
     needed_at: Moment,
     hurried_at: Moment,
     expiries_at: Moment,
+    /// Who waits for the last session to end, since the agent is stopping.
+    wound_down: Option<oneshot::Sender<bool>>,
 }
 
 impl Holds {
-    fn new(desk: Desk, door: Door, position: Position) -> Self {
+    fn new(desk: Desk, door: Door, head: &Head) -> Self {
+        let position = head.history.position();
         desk.open(door);
         desk.leftovers().sweep();
         desk.leftovers().begin_at(position);
-        let is_active = !desk.leftovers().is_empty();
+        let has_sessions = !desk.leftovers().is_empty();
+        desk.record().state(head.history.origin(), has_sessions);
+        let is_active = has_sessions || !desk.record().is_clear();
         Self {
             desk,
             is_active,
@@ -117,6 +127,7 @@ impl Holds {
             needed_at: Moment::ZERO,
             hurried_at: Moment::ZERO,
             expiries_at: Moment::ZERO,
+            wound_down: None,
         }
     }
 
@@ -125,6 +136,12 @@ impl Holds {
         for request in self.desk.take_requests() {
             self.is_active = true;
             match request {
+                Request::Take(_) if self.desk.is_winding_down() => {}
+                Request::WindDown(reply) => {
+                    self.wound_down = Some(reply);
+                    self.waiting.clear();
+                    self.revoke_all(boottime());
+                }
                 Request::Take(taking) => self.waiting.push_back(taking),
                 Request::End(ids, reply) => {
                     let ended = ids.into_iter().filter(|&id| self.end(id, replica)).count();
@@ -167,7 +184,7 @@ impl Holds {
         if !self.is_active {
             return None;
         }
-        let admission = match self.is_current(now) {
+        let admission = match self.may_admit(now) {
             true => self.has_writer.then_some(now),
             false => Some(self.hurried_at + HURRY_EVERY),
         };
@@ -227,6 +244,11 @@ impl Holds {
         self.covered_until > Moment::ZERO && now < self.covered_until + HOLDS_CURRENT_FOR
     }
 
+    /// L1, L8: a hold is taken only under cover, and on record.
+    fn may_admit(&self, now: Moment) -> bool {
+        self.is_current(now) && self.desk.record().admits(self.position)
+    }
+
     fn attend_now(
         &mut self,
         now: Moment,
@@ -237,6 +259,9 @@ impl Holds {
         // L2: by the old cover, since a lease that comes after the grace period saves no hold.
         if now >= self.covered_until + GRACE_PERIOD && !self.has_lapsed {
             self.revoke_all(now);
+            if self.covered_until > Moment::ZERO {
+                self.desk.record().renew();
+            }
         }
         self.covered_until = replica.holds_covered_until().max(self.inherited_cover);
         self.has_lapsed = now >= self.covered_until + GRACE_PERIOD;
@@ -255,32 +280,58 @@ impl Holds {
             self.admit(now, writer, &mut watchlist)?;
             self.watchlist = Some(watchlist);
         }
-        if !self.is_current(now) && now >= self.hurried_at + HURRY_EVERY {
+        if !self.may_admit(now) && now >= self.hurried_at + HURRY_EVERY {
             self.hurried_at = now;
             self.waiting.retain(|taking| !taking.reply.is_closed());
-            if !self.waiting.is_empty() {
+            if !self.waiting.is_empty() && !self.is_current(now) {
                 replica.hurry();
             }
         }
         if !self.is_idle() {
             self.needed_at = now;
         }
+        let is_out_of_time = self.write_off_the_gone(now);
         self.report_leftovers(now, replica);
         replica.note_holds_idle(self.is_idle());
-        self.is_active = self.needed_at > Moment::ZERO && now < self.needed_at + LINGERS_FOR;
-        replica.declare_holds(now, self.is_active);
+        self.declare(now, replica);
+        if let Some(reply) = self.wound_down.take_if(|_| is_out_of_time) {
+            _ = reply.send(self.is_idle());
+        }
         self.desk.publish(self.position, self.covered_until, self.by_stream.len());
         Ok(())
     }
 
-    /// L1: a hold is taken only under cover.
+    /// L8: the cache leaves the rolls only once it is off the record, or it would be missing in between.
+    fn declare(&mut self, now: Moment, replica: &mut Replica) {
+        let lingers = self.needed_at > Moment::ZERO
+            && now < self.needed_at + LINGERS_FOR
+            && !self.desk.is_winding_down();
+        self.desk.record().note_cover(self.is_current(now));
+        self.desk.record().state(replica.head().history.origin(), lingers || !self.is_idle());
+        self.is_active = !self.desk.record().is_clear();
+        replica.declare_holds(now, self.is_active);
+    }
+
+    /// Once no session has any time left, forgets those whose applications have gone, and returns true.
+    fn write_off_the_gone(&mut self, now: Moment) -> bool {
+        if self.wound_down.is_none() || !self.holds.values().all(|hold| hold.is_overdue) {
+            return false;
+        }
+        let gone = self.holds.iter().filter(|(_, hold)| Owner::of(&hold.terms).has_gone(now));
+        for id in Vec::from_iter(gone.map(|(&id, _)| id)) {
+            self.forget(id);
+        }
+        self.desk.leftovers().sweep_thoroughly(now);
+        true
+    }
+
     fn admit(
         &mut self,
         now: Moment,
         writer: &Writer,
         watchlist: &mut Watchlist,
     ) -> Result<(), WriteError> {
-        while self.is_current(now)
+        while self.may_admit(now)
             && let Some(Taking { asker, terms, reply }) = self.waiting.pop_front()
         {
             let id = rand::random();
@@ -412,6 +463,7 @@ impl Drop for Holds {
         for (&id, hold) in &self.holds {
             hold.leave_over(id, hold.blame.map_or(self.position, |it| it.upto), &self.desk);
         }
+        self.desk.record().note_cover(false);
         self.desk.close();
     }
 }

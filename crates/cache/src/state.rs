@@ -2,18 +2,22 @@
 
 use std::io::Read;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use inforce_index::machine::fresh_nonce;
 use inforce_index::{WriteError, Writer};
-use inforce_protocol::{CertificateId, Head, Incarnation};
+use inforce_protocol::{AgentId, CertificateId, Head, Incarnation};
 
 /// The heaviest calls, of 1,000 checks each, take a fraction of this.
 const TIME_FOR_A_CALL: Duration = Duration::from_secs(1);
 
+/// What the log calls this process while it has holds (L8).
+pub(crate) static THIS_AGENT: LazyLock<AgentId> = LazyLock::new(|| AgentId(fresh_nonce()));
+
 /// A name that the machine does not choose again, even if it is put back to a snapshot.
 pub fn new_incarnation() -> Incarnation {
-    Incarnation((u128::from(fresh_nonce()) << 64 | u128::from(fresh_nonce())).to_le_bytes())
+    THIS_AGENT.incarnation(fresh_nonce())
 }
 
 /// A new region that holds a snapshot, with no deadline and no path for workers yet.

@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::checkpoint::Checkpoints;
 use crate::driver::{Driver, Surroundings};
 use crate::handover::Handover;
-use crate::holds::Desk;
+use crate::holds::{Clerk, Desk};
 use crate::lapses::Lapses;
 use crate::load::Download;
 use crate::region_dir::RegionDir;
@@ -62,6 +62,13 @@ impl Supervisor {
             handover.records.keep_in(directory.to_owned(), seeds).await;
         }
         handover.records.post_on(self.board.clone());
+        let clerk = self.config.layout.path().map(|_| Clerk {
+            desk: self.holds.clone(),
+            dialer: self.config.dialer.clone(),
+            progress: self.progress.subscribe(),
+            directory: checkpoints.directory().map(Path::to_owned),
+        });
+        let _clerk = clerk.map(|it| AbortOnDropHandle::new(tokio::spawn(it.run())));
         let mut lapses = Lapses::new(boottime());
         let mut pause = FIRST_PAUSE_FOR_ROOM;
         loop {

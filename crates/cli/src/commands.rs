@@ -31,6 +31,7 @@ mod setup;
 mod skip;
 mod status;
 mod store;
+mod strike_off;
 mod sync;
 mod up;
 mod watch;
@@ -86,6 +87,7 @@ pub(crate) enum Command {
     Restore(restore::Args),
     Release(release::Args),
     Amend(amend::Args),
+    StrikeOff(strike_off::Args),
     #[command(subcommand)]
     Cert(cert::Command),
     Completions(completions::Args),
@@ -126,6 +128,7 @@ impl Command {
             Self::Seal(args) => block_on(seal::run(args, output))?,
             Self::Amend(args) => block_on(amend::run(args, output))?,
             Self::Release(args) => block_on(release::run(args, output))?,
+            Self::StrikeOff(args) => block_on(strike_off::run(args, output))?,
             Self::Cert(command) => cert::run(command, output)?,
             Self::Node(args) => node::run(args, output)?,
             Self::Relay(args) => relay::run(args, output)?,

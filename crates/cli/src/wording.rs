@@ -142,6 +142,7 @@ pub(crate) fn administration(action: &Administration) -> String {
             let held = spec.as_ref().map_or("everything".into(), |it| scope(&it.stores, it.grants));
             format!("cert scope {}: {held}", whom.join(", "))
         }
+        Administration::StrikeOff { server, .. } => format!("strike-off {server}"),
         Administration::RevokeServer { server } => format!("cert revoke-server {server}"),
         Administration::RevokeCertificate { holder, id } => format!("cert revoke {holder} {id}"),
     }

@@ -22,6 +22,7 @@ const DAY_MS: u64 = 86_400_000;
 fn shapes() {
     Golden::default()
         .shape::<Message>("gossip")
+        .shape::<gossip::Missing>("what follows gossip")
         .shape::<gossip::Answer>("the answer to gossip")
         .shape::<(Edition, Command, Request, Vec<Safeguard>)>("a log entry")
         .shape::<(Result<Outcome, Refusal>, Answer)>("the reply to an entry")

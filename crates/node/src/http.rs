@@ -17,6 +17,7 @@ mod follow;
 mod health;
 mod lag;
 mod metrics;
+mod missing_servers;
 mod model_diff;
 mod oidc;
 mod openfga;
@@ -228,6 +229,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(service_accounts::issue_account_token))
         .routes(routes!(certificates::revoke_server))
         .routes(routes!(server_scopes::set_scope))
+        .routes(routes!(missing_servers::strike_off))
         .routes(routes!(ceiling::set_ceiling))
         .merge(authzen::routes())
         .merge(openfga::routes())

@@ -60,7 +60,7 @@ async fn greet(
         (Purpose::Raft | Purpose::Operate, identity) => log.serve(identity, purpose, link),
         (Purpose::Audit, _) => audit::serve_segments(&mut link, node.audit.trail.store()).await?,
         (Purpose::AuditUpload, _) => node.audit.receive_upload(link).await?,
-        (Purpose::Records, peer) => leases.records.serve(log, peer, link).await?,
+        (Purpose::Records, peer) => leases.records.serve(&node.writer, peer, link).await?,
         (Purpose::Enrol, _) => {
             let request = link.receive_within(HELLO_TIMEOUT).await?;
             let reply = registrar.answer(link.peer_certificate(), &request).await;

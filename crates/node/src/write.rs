@@ -227,9 +227,6 @@ impl Writer {
         if proposal.may_rebind && closed.is_some_and(|it| it.unheard > 0) {
             self.leases.await_rescoped_holds(holds_until).await;
         }
-        if proposal.may_follow_up {
-            self.leases.await_earlier_holds(position, holds_until).await;
-        }
         refuse_if_retired(&self.leases).map_err(|_| ProposeError::Unknown)?;
         Ok((reply, position, census))
     }

@@ -8,7 +8,7 @@
 //! Those three modules hold the rules, which are proved. [`policy`] holds what is only tuned.
 //! Rules are cited by the names that docs/rules.md gives them: C1 to C11 for a cache, K1 to K5
 //! for a check, T1 to T11 for a relay, N1 to N7 for a node, W1 for a write, H1 to H7 for histories,
-//! O1 to O4 for scopes, L1 to L7 for holds and R1 to R3 for the roster.
+//! O1 to O4 for scopes, L1 to L8 for holds and R1 to R3 for the roster.
 
 pub mod cache;
 pub mod node;
@@ -28,6 +28,7 @@ mod leftovers;
 mod log_prefix;
 mod message;
 mod name;
+mod on_record;
 mod position;
 mod reason;
 mod roll_call;
@@ -60,6 +61,7 @@ pub use message::{
 pub use name::{
     BadName, CacheName, CertificateId, Incarnation, NodeName, RelayId, RelayName, SiteName,
 };
+pub use on_record::{AgentId, HoldsStatement, Recorded, Stint};
 pub use policy::tuning::DEFAULT_LONGEST_LEASE;
 pub use position::Position;
 pub use reason::Reason;

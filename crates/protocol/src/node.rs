@@ -5,6 +5,7 @@ mod collector;
 mod doubt;
 mod grantor;
 mod holders;
+mod missing;
 mod own_history;
 mod relays;
 

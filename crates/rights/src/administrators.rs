@@ -362,6 +362,7 @@ impl Administrators {
             | Administration::RevokeServer { .. }
             | Administration::SetCeiling { .. }
             | Administration::SetScope { .. }
+            | Administration::StrikeOff { .. }
             | Administration::RevokeCertificate { .. } => Ok(()),
         }
     }

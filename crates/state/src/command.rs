@@ -5,7 +5,7 @@ use inforce_api::{Name, RequestId, Safeguard, WriteRequest};
 use inforce_audit::InForceStamp;
 pub use inforce_ledger::Edition;
 use inforce_ledger::{KEPT_SECONDS, Outcome, Request};
-use inforce_protocol::{Origin, Position, Version};
+use inforce_protocol::{AgentId, CacheName, Origin, Position, Stint, Version};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use inforce_scim::Operation;
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,15 @@ pub enum Command {
     /// fuel and was given up. Its sender is told only once this is committed, so that no skip of an earlier
     /// entry can let it apply (S1). That includes a retry which was told that an earlier attempt had applied.
     Declined(Position),
+    /// An agent goes on record as having sessions, or off it (L8).
+    Holds {
+        /// The name that it has proved.
+        server: CacheName,
+        /// Its process.
+        agent: AgentId,
+        /// Which it does.
+        stint: Stint,
+    },
 }
 
 /// A reading of the log's clock from no later than the first attempt under a request's idempotency key.
@@ -144,6 +153,7 @@ impl Command {
             | Self::Searched(_)
             | Self::SearchedInSecond(_)
             | Self::Declined(_)
+            | Self::Holds { .. }
             | Self::Stage(_) => None,
         }
     }

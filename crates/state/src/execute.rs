@@ -169,8 +169,7 @@ impl State {
                 (Ok(Outcome::Applied), EventKind::Expiry(effects), in_force)
             }
             Command::Provision(provision) => {
-                let operation =
-                    Operation::decode(&rest).map_err(|error| unreadable(position, error))?;
+                let operation = Operation::decode(&rest).map_err(|it| unreadable(position, it))?;
                 return self.provision(at, &provision, &operation, consequences);
             }
             Command::Within(cost) => return self.execute_within(cost, at, &rest, consequences),
@@ -184,8 +183,9 @@ impl State {
             | Command::Found(..)
             | Command::Upgrade(_)
             | Command::Declined(_)
+            | Command::Holds { .. }
             | Command::Stamp(_) => {
-                self.keep_house(decoded, consequences);
+                self.keep_house(position, decoded, consequences);
                 return Ok(Bytes::new());
             }
         };
@@ -217,13 +217,21 @@ impl State {
     }
 
     /// Carries out a command of the nodes' own that has no reply, and changes no fact.
-    fn keep_house(&mut self, command: Command, consequences: &mut Consequences) {
+    fn keep_house(
+        &mut self,
+        position: Position,
+        command: Command,
+        consequences: &mut Consequences,
+    ) {
         match command {
             Command::Settle(change) => self.rosters.settle(change),
             Command::Replace(origins) => self.replace(origins),
             Command::Found(kind, replaces) => self.found(kind, replaces),
             Command::Upgrade(version) => self.raise_version(version),
             Command::Stamp(in_force) => consequences.news.push(TrailInput::InForceStamp(in_force)),
+            Command::Holds { server, agent, stint } => {
+                self.on_record.note(position, server, agent, stint)
+            }
             Command::Declined(_) => {}
             _ => unreachable!("{command:?} has work of its own"),
         }
@@ -296,6 +304,9 @@ impl State {
                     self.change_capacity(&act.action);
                     scopes.into_iter().flatten().for_each(|it| self.set_scopes(it.into()));
                     self.note_appointment(&act.action);
+                    if let Administration::StrikeOff { server, agents } = &act.action {
+                        self.on_record.strike_off(*server, agents);
+                    }
                     if self.mode.held && matches!(act.action, Administration::Release {}) {
                         self.settle_left_out(position, &mut consequences.delta)?;
                     }

@@ -15,6 +15,7 @@ mod first_edition;
 mod founding;
 pub mod mode;
 mod old_leavers;
+mod on_record;
 mod people;
 pub mod provision;
 #[cfg(test)]
@@ -57,6 +58,7 @@ use self::execute::unreadable;
 pub use self::founding::{FoundingKind, Source};
 use self::mode::Mode;
 use self::old_leavers::OldLeavers;
+pub use self::on_record::OnRecord;
 pub use self::repeats::KEYLESS;
 use self::repeats::Repeats;
 use self::shortfalls::Shortfalls;
@@ -90,6 +92,8 @@ pub struct State {
     pub enrolments: Enrolments,
     /// What each administrator has been charged.
     pub accounts: Accounts,
+    /// The agents that may have sessions open (L8).
+    pub on_record: OnRecord,
     /// How the history began.
     pub founding_kind: FoundingKind,
     /// What the last restore has copied.
@@ -210,6 +214,7 @@ impl State {
             version,
             enrolments: Enrolments::default(),
             accounts: Accounts::default(),
+            on_record: OnRecord::default(),
             founding_kind: FoundingKind::default(),
             source: None,
             in_any_scope: None,

@@ -24,7 +24,7 @@ use super::old_leavers::OldLeavers;
 use super::repeats::{Repeats, SavedRepeats};
 use super::shortfalls::Shortfalls;
 use super::stage::{Guards, Staging};
-use super::{At, FoundingKind, Source, State};
+use super::{At, FoundingKind, OnRecord, Source, State};
 
 /// It saves a quarter of the bytes, and is quicker than the state is read. Level 1 saves 4% more, at a
 /// quarter of the speed.
@@ -79,7 +79,9 @@ pub struct ThirdAdditions {
 /// Follows the [`ThirdAdditions`] from [`Version::FOURTH`] on. Until then a node must be able to go back
 /// to release 0.3, which refuses a snapshot that goes on. So only the fourth edition may change these.
 #[derive(Default, Serialize, Deserialize)]
-pub struct FourthAdditions {}
+pub struct FourthAdditions {
+    on_record: OnRecord,
+}
 
 impl State {
     /// Pins the state, cheaply. `trail` gives the audit trail at the same position.
@@ -122,7 +124,7 @@ impl State {
             source: self.source.clone(),
             left_out: self.directory.left_out.clone(),
         };
-        let fourth = FourthAdditions {};
+        let fourth = FourthAdditions { on_record: self.on_record.clone() };
         debug_assert!(
             self.version >= Version::FOURTH
                 || postcard::to_stdvec(&fourth) == postcard::to_stdvec(&FourthAdditions::default()),
@@ -170,7 +172,7 @@ impl State {
             postcard::take_from_bytes::<Snapshot>(&rest).map_err(io::Error::other)?;
         let (additions, rest) = take_or_default::<Additions>(rest)?;
         let (third, rest) = take_or_default::<ThirdAdditions>(rest)?;
-        let (FourthAdditions {}, rest) = take_or_default(rest)?;
+        let (fourth, rest) = take_or_default::<FourthAdditions>(rest)?;
         if !rest.is_empty() {
             return Err(io::Error::other(
                 "the snapshot goes on, so a newer release has written it",
@@ -198,6 +200,7 @@ impl State {
             shortfalls: third.shortfalls,
             dropped_learners: third.dropped_learners,
             source: third.source,
+            on_record: fourth.on_record,
             ..Self::with(ledger, snapshot.version)
         };
         state.latest = third.latest.unwrap_or(state.latest);

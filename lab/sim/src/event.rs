@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use inforce_protocol::policy::Probe;
 use inforce_protocol::{
-    self as protocol, Grant, Incarnation, NodeGrant, Origin, Position, Range, SignedRecord,
-    ToFeeder, Vouch,
+    self as protocol, AgentId, Grant, Incarnation, NodeGrant, Origin, Position, Range,
+    SignedRecord, Stint, ToFeeder, Vouch,
 };
 
 use crate::links::Link;
@@ -157,4 +157,6 @@ pub(crate) enum Proposal {
     Retire,
     /// H2: the operator ends the hold that a restore began.
     Release,
+    /// L8: an agent goes on record, or off it.
+    Holds(AgentId, Stint),
 }

@@ -1,12 +1,14 @@
 //! Consensus, reduced to what the lease protocol relies on: for each history, one committed sequence of entries.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use inforce_protocol::{Author, Head, Membership, NodeAddress, Origin, Position, Rosters};
+use inforce_protocol::{
+    AgentId, Author, Head, Membership, NodeAddress, Origin, Position, Rosters, Stint,
+};
 
 use crate::party::{Nodes, roster_of};
 use crate::store::Answers;
@@ -41,6 +43,8 @@ pub(crate) struct Entry {
     /// The roster and the learners.
     pub(crate) members: Nodes,
     pub(crate) roster: Nodes,
+    /// L8: the highest that each agent has stated.
+    pub(crate) stints: Rc<BTreeMap<AgentId, Stint>>,
     pub(crate) command: Option<Bytes>,
     pub(crate) answers: Answers,
     /// Whether it was written after the log was rolled back, which happens at most once. This is
@@ -54,6 +58,10 @@ pub(crate) struct Entry {
 impl Entry {
     pub(crate) fn position(&self) -> Position {
         self.head.history.position()
+    }
+
+    pub(crate) fn stint_of(&self, agent: AgentId) -> Stint {
+        self.stints.get(&agent).copied().unwrap_or_default()
     }
 
     /// The entry at `position` in the log that leads here, even if that has been rolled back since.
@@ -188,6 +196,11 @@ impl Log {
         let content = format!("{members:?} {roster:?}");
         let author = Author::Consensus { term: self.term, content: content.as_bytes() };
         self.append(author, |entry| entry.set_members(members, roster));
+    }
+
+    /// L8.
+    pub(crate) fn note_stint(&mut self, agent: AgentId, stint: Stint) {
+        self.append(self.leader(), |it| _ = Rc::make_mut(&mut it.stints).insert(agent, stint));
     }
 
     /// H2.

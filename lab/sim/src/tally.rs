@@ -99,6 +99,7 @@ pub(crate) enum Count {
     HoldsUnconfirmed,
     HoldsEndedForWantOfALease,
     OpenHoldsOnUnheardServers,
+    OpenSessionsOnMissingServers,
 }
 
 impl Count {

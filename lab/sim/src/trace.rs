@@ -52,6 +52,7 @@ impl Display for Proposal {
             Self::Settle(it) => write!(f, "{} is in force", it.position()),
             Self::Retire => write!(f, "the learners retire"),
             Self::Release => write!(f, "the hold is released"),
+            Self::Holds(agent, stint) => write!(f, "the agent {agent} states {stint:?}"),
         }
     }
 }

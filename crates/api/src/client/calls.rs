@@ -81,6 +81,8 @@ calls! {
     enrolment_tokens(request: EnrolmentRequest) = post "/v1/servers/tokens" -> EnrolmentTokens;
     /// Revokes every certificate and enrolment token of a server.
     revoke_server(request: RevokeServerRequest) = post "/v1/servers/revocations" -> WriteReply;
+    /// Says that a missing server has no session open.
+    strike_off(request: StrikeOffRequest) = post "/v1/servers/strike-off" -> WriteReply;
     /// Says which stores some servers and relays hold.
     set_scope(request: ScopeRequest) = post "/v1/servers/scopes" -> WriteReply;
 }

@@ -1,18 +1,26 @@
 //! Where other threads take and end holds. It outlasts the cache's incarnations.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use inforce_index::relate::Unanswerable;
 use inforce_index::{Asks, boottime};
-use inforce_protocol::{Blame, HOLDS_CURRENT_FOR, Moment, Position};
+use inforce_protocol::{Blame, GRACE_PERIOD, HOLDS_CURRENT_FOR, Moment, Position};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use super::leftovers::Leftovers;
 use super::parking::Parked;
+use super::record::Record;
 use crate::inbox::Door;
+
+/// A session has a grace period to notice that its stream has ended, and at most as long to close.
+const SESSIONS_END_WITHIN: Duration = GRACE_PERIOD.saturating_mul(2);
+
+/// How long an agent that stops waits for the log. If that is too short, its successor tells the nodes.
+const SIGNS_OFF_WITHIN: Duration = Duration::from_secs(3);
 
 /// Why a hold was revoked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,6 +109,8 @@ pub(super) enum Request {
     End(Vec<u64>, oneshot::Sender<usize>),
     Abandon(u64),
     Checking(Blame),
+    /// The reply comes once no session has any time left, and says whether all have ended.
+    WindDown(oneshot::Sender<bool>),
 }
 
 #[derive(Default)]
@@ -109,6 +119,8 @@ struct Shared {
     queue: Mutex<Option<(Door, Vec<Request>)>>,
     leftovers: Mutex<Leftovers>,
     parked: Mutex<Option<Parked>>,
+    record: Record,
+    is_winding_down: AtomicBool,
     position: AtomicU64,
     covered_until: AtomicU64,
     standing: AtomicU64,
@@ -148,6 +160,39 @@ impl Desk {
     /// Nobody listens to `stream` any longer, so its holds end. That confirms none of them.
     pub fn abandon(&self, stream: u64) {
         self.leave(Request::Abandon(stream));
+    }
+
+    /// L8: revokes every hold, takes no other, and gives their sessions time to end. If all do, the agent
+    /// goes off the record, and so is not missed once it has stopped.
+    pub async fn wind_down(&self) {
+        self.0.is_winding_down.store(true, Relaxed);
+        if self.record().is_clear() {
+            return;
+        }
+        let (reply, wound_down) = oneshot::channel();
+        self.leave(Request::WindDown(reply));
+        let have_ended = timeout(SESSIONS_END_WITHIN + HOLDS_CURRENT_FOR, wound_down).await;
+        if have_ended != Ok(Ok(true))
+            || timeout(SIGNS_OFF_WITHIN, self.record().until_clear()).await.is_err()
+        {
+            tracing::warn!(
+                "stopping while on record as having sessions: no removal is verified until this \
+                 agent starts again, or an operator runs `inforce strike-off`"
+            );
+        }
+    }
+
+    pub(super) fn is_winding_down(&self) -> bool {
+        self.0.is_winding_down.load(Relaxed)
+    }
+
+    pub(super) fn record(&self) -> &Record {
+        &self.0.record
+    }
+
+    /// Has the cache's thread look at its holds.
+    pub(super) fn wake(&self) {
+        self.queue().iter().for_each(|(door, _)| door.ring());
     }
 
     /// L2: a position up to which every revocation has been sent, if holds may be said to stand now.

@@ -57,7 +57,7 @@ impl Owner {
     }
 
     /// This may take a system call.
-    fn has_gone(&self, now: Moment) -> bool {
+    pub(super) fn has_gone(&self, now: Moment) -> bool {
         match *self {
             Self::Stream(_) => self.has_hung_up(),
             Self::Process(id) => test_kill_process(id) == Err(Errno::SRCH),
@@ -132,6 +132,11 @@ impl Leftovers {
         self.remove_if(Owner::has_hung_up);
     }
 
+    /// Forgets those whose applications have gone.
+    pub(super) fn sweep_thoroughly(&mut self, now: Moment) {
+        self.remove_if(|owner| owner.has_gone(now));
+    }
+
     fn remove_if(&mut self, has_ended: impl Fn(&Owner) -> bool) {
         let ended = self.sessions.iter().filter(|(_, it)| has_ended(&it.owner));
         for hold in Vec::from_iter(ended.map(|(&hold, _)| hold)) {
@@ -153,7 +158,7 @@ impl Leftovers {
     pub(super) fn take_news(&mut self, now: Moment) -> impl Iterator<Item = Leftover> {
         if now >= self.repeat_at {
             self.repeat_at = now + LEFTOVERS_REPEATED_EVERY;
-            self.remove_if(|owner| owner.has_gone(now));
+            self.sweep_thoroughly(now);
             self.changed.extend(self.groups.keys());
         }
         self.version += u64::from(!self.changed.is_empty());

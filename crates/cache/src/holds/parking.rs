@@ -46,7 +46,7 @@ impl Holds {
     ) -> Result<Self, WriteError> {
         let parked = desk.parked().take().filter(|it| only_rebinds(&it.head, replica.head()));
         let Some(Parked { mut holds, head }) = parked else {
-            return Ok(Self::new(desk.clone(), door, writer.position()));
+            return Ok(Self::new(desk.clone(), door, replica.head()));
         };
         desk.change_door(door);
         desk.leftovers().begin_at(writer.position());

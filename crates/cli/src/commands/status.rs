@@ -48,6 +48,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
         .chain(two_histories(&status))
         .chain(status.sealed.then(|| SEALED.to_owned()))
         .chain(parts)
+        .chain(missing_servers(&status))
         .chain(stopped_providers(&status))
         .chain(unidentified(&status))
         .chain(tokens(&status));
@@ -132,6 +133,15 @@ fn nodes(status: &Status) -> String {
         [name, node.address.clone(), role.to_owned(), word(node.state), vouched]
     });
     table(["NODE", "ADDRESS", "ROLE", "STATE", "VOUCHED"], rows)
+}
+
+fn missing_servers(status: &Status) -> Option<String> {
+    let names = &status.missing_servers;
+    let advice = "Each fell silent while it may have had sessions open, so no removal is verified. \
+                  Start or reconnect its agent. If its applications have stopped for good, run \
+                  `inforce strike-off NAME`.";
+    let listed = table(["MISSING SERVER"], names.iter().map(|it| [it.to_string()]));
+    (!names.is_empty()).then(|| format!("{listed}\n\n{advice}"))
 }
 
 fn stopped_providers(status: &Status) -> Option<String> {

@@ -1,7 +1,10 @@
-//! Holds: a write waits for the open sessions that it takes away, and its receipt counts them (L1 to L7).
+//! Holds: a write waits for the open sessions that it takes away, and its receipt counts them (L1 to L8).
 
 mod clients;
 mod departures;
+mod missing;
+mod providers;
+mod reloads;
 
 use std::fs;
 use std::time::{Duration, Instant};
@@ -389,43 +392,6 @@ async fn a_retry_through_openfgas_api_waits_for_the_session_that_its_first_attem
     assert!(waited >= Duration::from_secs(1), "the session had 1 s, and the retry took {waited:?}");
 }
 
-/// The path of a provider's user who has so many grants, and her session, which never confirms.
-async fn provided_user(cluster: &Cluster, grants: usize) -> (String, Session) {
-    let create = cluster.http(0, Method::POST, "/scim/v2/Users").json(&json!({"userName": "ana"}));
-    let user = format!("/scim/v2/Users/{}", reply(create).await.1["id"].as_str().unwrap());
-    let grant = |nth| json!({"op": "grant", "subject": "ana", "action": "read", "resource": format!("ward/{nth}")});
-    let request = json!({"id": "hired", "changes": Vec::from_iter((0..grants).map(grant))});
-    assert_eq!(reply(cluster.http(0, Method::POST, "/v1/changes").json(&request)).await.0, 200);
-    (user, hold(cluster, 0, "ana read ward/0").await)
-}
-
-#[tokio::test]
-async fn a_resent_deactivation_waits_for_the_session_that_the_first_took_away() {
-    let cluster = cluster(1, 0).await;
-    let (user, mut stuck) = provided_user(&cluster, 1).await;
-    let left = json!({"userName": "ana", "active": false});
-    let deactivate = |node| reply(cluster.http(node, Method::PUT, &user).json(&left));
-    let began = Instant::now();
-    let resend = async {
-        stuck.revoked().await;
-        assert_eq!(deactivate(1).await.0, 200);
-        began.elapsed()
-    };
-    let (_, waited) = tokio::join!(deactivate(0), resend);
-    assert!(waited >= Duration::from_secs(1), "the session had 1 s, and this took {waited:?}");
-}
-
-#[tokio::test]
-async fn a_staged_rename_waits_for_the_session_that_its_deactivation_took_away() {
-    let cluster = cluster(1, 0).await;
-    let (user, _stuck) = provided_user(&cluster, 6_000).await;
-    let left = json!({"userName": "left-ana", "active": false});
-    let began = Instant::now();
-    assert_eq!(reply(cluster.http(0, Method::PUT, &user).json(&left)).await.0, 200);
-    let waited = began.elapsed();
-    assert!(waited >= Duration::from_secs(1), "the session had 1 s, and this took {waited:?}");
-}
-
 #[tokio::test]
 async fn a_session_that_outlasts_its_lapsed_hold_counts_against_a_later_write() {
     let cluster = cluster(1, 0).await;
@@ -445,94 +411,6 @@ async fn a_session_that_outlasts_its_lapsed_hold_counts_against_a_later_write() 
     assert_eq!(stuck.end().await, 204);
     eventually("a retry counts it as closed", async || revoke().await["holds"]["closed"] == 1)
         .await;
-}
-
-/// A server whose scope is the bound store `cafe`, where ana is among the staff, and plain grants.
-/// Its leases are the usual ones, since a write that outwaits a long one gives any session its time.
-async fn scoped_cafe() -> Cluster {
-    let cluster = Cluster::start(1).await;
-    let users = json!({"member": {"directly_related_user_types": [{"type": "user"}]}});
-    let group = json!({"type": "group", "relations": {"member": {"this": {}}}, "metadata": {"relations": users}});
-    let model = json!({"schema_version": "1.1", "type_definitions": [{"type": "user"}, group]});
-    let changes = [
-        json!({"op": "create_store", "name": "cafe"}),
-        json!({"op": "write_model", "store": "cafe", "definition": model}),
-        json!({"op": "bind_groups", "store": "cafe", "relation": "member"}),
-        json!({"op": "join", "subject": "ana", "group": "group/staff"}),
-    ];
-    for (id, change) in changes.into_iter().enumerate() {
-        write(&cluster, 0, &id.to_string(), change).await;
-    }
-    run(&cluster, &["cert scope server-1 --stores cafe --grants", "grant bo read ward/4"]).await;
-    cluster
-}
-
-#[tokio::test]
-async fn a_write_that_ends_a_binding_gives_a_scoped_servers_session_its_time() {
-    for op in ["bind_groups", "delete_store"] {
-        let cluster = scoped_cafe().await;
-        let mut stuck = hold(&cluster, 0, "user:ana member group:staff cafe").await;
-        let began = Instant::now();
-        let receipt = write(&cluster, 0, "closed", json!({"op": op, "store": "cafe"})).await;
-        assert!(began.elapsed() >= Duration::from_secs(1), "the session had 1 s: {receipt}");
-        assert_ne!(receipt["holds"], counts(0, 0));
-        assert_eq!(receipt["verdict"], "unverified");
-        stuck.revoked().await;
-    }
-}
-
-#[tokio::test]
-async fn a_session_that_outlasts_a_reload_counts_until_it_is_confirmed() {
-    let cluster = cluster(1, 0).await;
-    run(&cluster, &["store create cafe", "grant ana read ward/4", "grant bo read ward/4"]).await;
-    let mut stuck = hold(&cluster, 0, "ana read ward/4").await;
-    run(&cluster, &["cert scope server-1 --stores cafe --grants"]).await;
-    assert_eq!(stuck.revoked().await.1, HoldReason::NotCurrent);
-    let mut ids = (0..).map(|id: u32| id.to_string());
-    let mut revoke =
-        async |name| write(&cluster, 0, &ids.next().unwrap(), change("revoke", name)).await;
-    let _loaded = hold(&cluster, 0, "bo read ward/4").await;
-    eventually("the old incarnation is forgotten", async || {
-        revoke("cy").await["holds"] == counts(0, 0)
-    })
-    .await;
-    assert_eq!(revoke("ana").await["holds"], left_over(1));
-    assert_eq!(stuck.end().await, 204);
-    assert_eq!(revoke("ana").await["holds"], counts(0, 0));
-}
-
-#[tokio::test]
-async fn a_change_of_binding_spares_a_scoped_servers_other_sessions_if_no_entry_is_beside_it() {
-    let cluster = scoped_cafe().await;
-    let mut rounds = 0..;
-    eventually("a reload is quick, and finds only that entry", async || {
-        let round = rounds.next().unwrap();
-        let write =
-            async |id: &str, change| write(&cluster, 0, &format!("{id}-{round}"), change).await;
-        write("open", json!({"op": "bind_groups", "store": "cafe", "relation": "member"})).await;
-        write("hired", change("grant", "bo")).await;
-        let other = hold(&cluster, 0, "bo read ward/4").await;
-        let own = hold(&cluster, 0, "user:ana member group:staff cafe").await;
-        let unbind = write("closed", json!({"op": "bind_groups", "store": "cafe"}));
-        let (closed, own) = tokio::join!(unbind, own.obey());
-        let (fired, other) = tokio::join!(write("fired", change("revoke", "bo")), other.obey());
-        [own, other]
-            == [closed, fired].map(|it| (it["position"].as_u64().unwrap(), HoldReason::Denied))
-    })
-    .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the reload has ended it")]
-async fn known_issue_an_unbinding_amid_other_writes_ends_a_scoped_servers_other_sessions() {
-    let cluster = scoped_cafe().await;
-    let mut other = hold(&cluster, 0, "bo read ward/4").await;
-    cluster.server(0).freeze();
-    write(&cluster, 0, "closed", json!({"op": "bind_groups", "store": "cafe"})).await;
-    write(&cluster, 0, "hired", change("grant", "cy")).await;
-    cluster.server(0).thaw();
-    write(&cluster, 0, "fired", change("revoke", "bo")).await;
-    assert_eq!(other.revoked().await.1, HoldReason::Denied, "the reload has ended it");
 }
 
 #[tokio::test]

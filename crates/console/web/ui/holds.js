@@ -9,6 +9,7 @@ import { notice } from "./layout.js";
  * @property {number} closed
  * @property {number} unconfirmed
  * @property {number} servers_unheard
+ * @property {number} [servers_missing]
  * @property {number} [unheard_end_within_ms]
  */
 
@@ -19,7 +20,8 @@ export const mayBeOpen = ({ holds }) =>
 /** @param {{ holds?: Holds }} reply */
 export function sessions({ holds }) {
   if (!holds) return;
-  const { closed, unconfirmed, servers_unheard: unheard, unheard_end_within_ms: ms = 0 } = holds;
+  const { closed, unconfirmed, servers_missing: missing = 0, unheard_end_within_ms: ms = 0 } = holds;
+  const unheard = holds.servers_unheard - missing;
   return [
     unconfirmed > 0 &&
       notice(
@@ -32,6 +34,12 @@ export function sessions({ holds }) {
         "warn",
         `${count(unheard, "server")} with open sessions did not answer`,
         `Any that this takes away there will be told to close within ${Math.ceil(ms / 1_000)} s.`,
+      ),
+    missing > 0 &&
+      notice(
+        "warn",
+        `Sessions may still be open on ${count(missing, "missing server")}`,
+        "No removal is verified until each reports again, or an operator strikes it off.",
       ),
     closed > 0 && h("p", `${count(closed, "open session was", "open sessions were")} closed.`),
   ];

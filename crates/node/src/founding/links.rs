@@ -11,7 +11,9 @@ use inforce_protocol::{CacheName, NodeAddress, Position, RecordRequest, SignedRe
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Records;
+use crate::on_record;
 use crate::shared_state::SharedRights;
+use crate::write::Writer;
 
 /// How long a node waits for a request, for a dial or for a reply.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,10 +35,11 @@ impl Records {
     /// signatures that it can cause by the handshakes that it can make.
     pub(crate) async fn serve(
         self: &Arc<Self>,
-        log: &Log,
+        writer: &Writer,
         peer: Identity,
         mut link: Link,
     ) -> Result<(), LinkError> {
+        let log = &writer.log;
         loop {
             match (link.receive_within(TIMEOUT).await?, carrier(&peer)) {
                 (RecordRequest::Carry(mut records), Some(server)) => {
@@ -55,7 +58,11 @@ impl Records {
                     self.learn(records);
                     return link.send(&self.save().await).await;
                 }
-                (RecordRequest::Carry(_), None) | (_, Some(_)) => {
+                (RecordRequest::Holds(statement), _) if matches!(peer, Identity::Cache(_)) => {
+                    let reply = on_record::answer(writer, link.peer_certificate(), statement).await;
+                    return link.send(&reply).await;
+                }
+                (RecordRequest::Carry(_) | RecordRequest::Holds(_), None) | (_, Some(_)) => {
                     return Err(LinkError::Forbidden {
                         identity: peer.into(),
                         purpose: Purpose::Records,

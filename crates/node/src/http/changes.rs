@@ -12,8 +12,7 @@ use inforce_api::{Change, ChangesReply, HoldsReceipt, Problem, Rights, WriteRepl
 use inforce_http::Failures;
 use inforce_index::UsualPriority;
 use inforce_ledger::Outcome;
-use inforce_protocol::node::Closed;
-use inforce_protocol::{Census, HOLDS_END_WITHIN, Position, Token};
+use inforce_protocol::{Census, Position, Token};
 use inforce_rights::{Need, Refusal};
 use inforce_state::command::FirstSent;
 use serde::{Deserialize, Deserializer};
@@ -206,8 +205,6 @@ impl Api {
         let write = self.commit(proposal.clone(), arrived, note).await?;
         let holds_until = (committed_at + HOLDS_TIMEOUT).into();
         let closed = self.leases.await_holds(write.position, holds_until).await;
-        let holds = closed.map(holds_receipt);
-        holds.inspect(|holds| self.metrics.closed(holds));
         // Through a retry's own position, so that the caller's rights are no older than that.
         let has_caught_up = self.node.reader.rights.progress().0 >= latest || {
             let applied = timeout(RECEIPT_TIMEOUT, self.node.reader.apply_through(latest));
@@ -227,10 +224,10 @@ impl Api {
         // A node that has forgotten a receipt may have forgotten its holds.
         let is_sure = reply.receipt.is_some() && closed.is_some_and(|it| !it.is_unsure);
         let is_known = |it: &HoldsReceipt| is_sure || *it != HoldsReceipt::default();
-        let reply = match holds {
-            Some(holds) => {
+        let reply = match closed {
+            Some(closed) => {
                 let Sessions { holds, are_at_stake } =
-                    self.sessions(holds, &proposal, write.position).await;
+                    self.sessions(closed, &proposal, write.position).await;
                 if is_known(&holds) { reply.with_holds(holds, are_at_stake) } else { reply }
             }
             None => reply.with_unknown_holds(),
@@ -263,17 +260,6 @@ impl Api {
         };
         let reply = self.reply(in_force(token, census, arrived), receipt, &proposal, true).await;
         Ok(ChangesReply { dry_run: true, ..reply })
-    }
-}
-
-fn holds_receipt(Closed { closed, unconfirmed, unheard, .. }: Closed) -> HoldsReceipt {
-    let unheard_end_within_ms = (unheard > 0).then_some(HOLDS_END_WITHIN.as_millis() as u32);
-    HoldsReceipt {
-        closed,
-        unconfirmed,
-        revoked_earlier: None,
-        servers_unheard: unheard,
-        unheard_end_within_ms,
     }
 }
 

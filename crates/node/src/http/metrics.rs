@@ -6,8 +6,8 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use inforce_api::{
-    CacheState, EmergencyAccess, HoldsReceipt, LeaseLengths, LogQuery, NodeState, RelayState,
-    StateSize, Status, unix_ms,
+    CacheState, EmergencyAccess, LeaseLengths, LogQuery, NodeState, RelayState, StateSize, Status,
+    unix_ms,
 };
 use inforce_http::Scrape;
 use inforce_protocol::{Census, Position};
@@ -58,10 +58,8 @@ impl Metrics {
         self.replies.get_or_create(&[("status", status.as_u16())]).inc();
     }
 
-    pub(super) fn closed(&self, holds: &HoldsReceipt) {
-        if holds.unconfirmed > 0 {
-            self.writes_with_open_holds.inc();
-        }
+    pub(super) fn left_sessions_open(&self) {
+        self.writes_with_open_holds.inc();
     }
 
     pub(super) fn written(&self, waited: Duration, census: Census) {
@@ -95,7 +93,7 @@ pub(super) async fn scrape(State(api): Shared) -> Scrape {
         "Writes that some cache was fenced out of",
         writes_that_fenced,
     );
-    let help = "Receipts that counted an unconfirmed hold";
+    let help = "Writes that returned while a session that they may end could be open";
     scrape.add("writes_with_open_holds", help, &api.metrics.writes_with_open_holds);
     let delay = api.leases.delay();
     scrape.seconds("node_delay_seconds", "The smoothed echo time to the nearest other node", delay);
@@ -209,6 +207,8 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
         scrape.gauge("directory_bytes", "About what SCIM's users and groups take", directory_bytes);
         scrape.gauge("expiry_bytes", "About what the expiries take on a node", size.expiry_bytes);
     }
+    let help = "Servers that have fallen silent while they may have sessions open";
+    scrape.gauge("servers_missing", help, status.missing_servers.len() as u64);
     let outage = status.outage.is_some();
     scrape.gauge("outage", "1 if no server seems able to answer checks", outage.into());
     scrape.gauge("caches_delaying", "Caches that a write waits for", status.delaying.len() as u64);

@@ -168,6 +168,9 @@ impl<P: Clone + Send + 'static> Call<P> {
     async fn commit(&self, draft: Draft) -> Result<Option<Ulid>, Failure> {
         let proposal = self.api.vet(&self.caller, draft).await?;
         let reply = self.api.commit(proposal.clone(), self.arrived, |_| ()).await?;
+        if proposal.needs_receipt {
+            self.api.close_sessions_unseen(&[reply.position], self.arrived).await;
+        }
         Ok(proposal.created(reply.position))
     }
 }

@@ -104,6 +104,7 @@ pub(super) fn status_for_owner(whole: Status) -> Status {
         scopes: Default::default(),
         relays: Vec::new(),
         caches: Vec::new(),
+        missing_servers: Vec::new(),
         delaying: Vec::new(),
         leases: None,
         upgrade_waits_for: Vec::new(),

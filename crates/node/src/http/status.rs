@@ -76,6 +76,7 @@ impl Api {
             relays: self.leases.relays().iter().map(relay_status).collect(),
             caches: listed,
             scopes: Vec::new(),
+            missing_servers: self.leases.missing().into_iter().map(|(name, _)| name).collect(),
             delaying: caches
                 .iter()
                 .filter(|it| it.view.standing == Standing::Delaying)

@@ -12,7 +12,7 @@ use inforce_feed::clock;
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, SharedSender};
 use inforce_log::ClockReport;
 use inforce_protocol::policy::Probe;
-use inforce_protocol::{NodeAddress, NodeHolds, NodeName, Vouch};
+use inforce_protocol::{NodeAddress, NodeHolds, NodeName, Position, Version, Vouch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -37,6 +37,23 @@ pub(crate) struct Message {
     heartbeat: Option<Heartbeat>,
     /// The first on a link says all that the sender knows, and the rest what has changed (L5).
     holds: Option<NodeHolds>,
+}
+
+/// Follows each [`Message`], and completes its `holds` (L8). A node of release 0.3 neither sends nor reads it.
+pub(crate) type Missing = Vec<(Position, u32)>;
+
+impl Message {
+    fn encode(&self) -> Frame {
+        Frame::encode(&(self, self.holds.as_ref().map_or(&Missing::new(), |it| &it.missing)))
+    }
+
+    async fn receive(link: &mut Link) -> Result<Self, LinkError> {
+        if link.version() < Version::FOURTH {
+            return link.receive_within(PEER_TIMEOUT).await;
+        }
+        let (message, missing): (Self, Missing) = link.receive_within(PEER_TIMEOUT).await?;
+        Ok(Self { holds: message.holds.map(|it| NodeHolds { missing, ..it }), ..message })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +89,7 @@ struct Audience {
 impl Audience {
     /// Encodes the message once, for all the peers.
     fn tell(&mut self, in_force: Finding, heartbeat: Option<Heartbeat>, holds: Option<NodeHolds>) {
-        let frame = Frame::encode(&Message { vouch: self.vouch, in_force, heartbeat, holds });
+        let frame = Message { vouch: self.vouch, in_force, heartbeat, holds }.encode();
         self.peers.retain(|peer| peer.upgrade().inspect(|peer| peer.send(&frame)).is_some());
     }
 }
@@ -99,7 +116,7 @@ impl Outbox {
         drop(tally);
         if holds.is_some() {
             let message = Message { vouch: audience.vouch, in_force, heartbeat: None, holds };
-            peer.send(&Frame::encode(&message));
+            peer.send(&message.encode());
         }
         audience.peers.push(Arc::downgrade(peer));
     }
@@ -202,8 +219,7 @@ async fn hear(
     let mut link = dialing.await.map_err(|_| LinkError::TimedOut)??;
     let mut is_first = true;
     loop {
-        let Message { vouch, in_force, heartbeat, holds } =
-            link.receive_within(PEER_TIMEOUT).await?;
+        let Message { vouch, in_force, heartbeat, holds } = Message::receive(&mut link).await?;
         {
             let mut tally = leases.cluster.tally.lock();
             if std::mem::take(&mut is_first) {

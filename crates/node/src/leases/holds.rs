@@ -1,12 +1,18 @@
 //! What the nodes have said of holds, and the writes that wait for those that they took away (L6).
 
+use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
+use inforce_audit::{EventKind, TrailInput};
 use inforce_feed::clock;
+use inforce_ledger::Request;
 use inforce_protocol::node::{CLOSING_FOR, Closed};
-use inforce_protocol::{Leftover, NodeHolds, Position};
+use inforce_protocol::{AgentId, CacheName, Leftover, MAX_LEASE, NodeHolds, Position};
+use inforce_scim::{Id, Operation};
+use inforce_state::OnRecord;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -18,33 +24,90 @@ pub(crate) const HOLDS_TIMEOUT: Duration = Duration::from_millis(1_700);
 /// A later vouch may bring another majority, and no write without holds is to pay for announcing that.
 const VOUCH_POLL: Duration = Duration::from_millis(10);
 
-/// Lets writes and the log know of holds without taking a lock.
+/// By then, the holds that an entry took away are no longer closing, however long it took to be in force.
+const PROVISIONS_KEPT_FOR: Duration = MAX_LEASE.saturating_add(HOLDS_TIMEOUT);
+const MOST_PROVISIONS: usize = 1 << 16;
+
+/// An entry in which a provider's request has changed some fact.
+struct Provision {
+    resource: Id,
+    position: Position,
+    applied_at: Instant,
+}
+
+/// What writes and the log know of holds. In a fleet without any, writes take no lock for that.
 #[derive(Default)]
 pub(super) struct HoldSignals {
     /// Whether any node has ever known of a cache with holds.
     are_known: AtomicBool,
-    /// Whether this one knows of a cache that has some.
-    has_holders: AtomicBool,
+    /// Whether this one knows of a cache that has some, or may have missed one.
+    may_have_holders: AtomicBool,
+    /// As far as this node has applied the log.
+    on_record: Mutex<OnRecord>,
+    /// The latest, oldest first.
+    provisions: Mutex<VecDeque<Provision>>,
     news: Notify,
 }
 
 impl HoldSignals {
     pub(super) fn note(&self, news: &NodeHolds, is_own: bool) {
         let has_revoked = !news.sums.is_empty() || !news.leftovers.is_empty();
-        if news.has_holders || has_revoked || !news.unheard.is_empty() {
+        if news.has_holders || has_revoked || !news.unheard.is_empty() || !news.missing.is_empty() {
             self.are_known.store(true, Release);
         }
         if is_own {
-            self.has_holders.store(news.has_holders, Relaxed);
+            self.may_have_holders.store(news.has_holders || news.is_unsure(), Relaxed);
         }
         self.news.notify_waiters();
     }
 }
 
 impl Leases {
-    /// Whether some cache has holds, and so needs each entry's delta apart (L3).
-    pub(crate) fn has_holders(&self) -> bool {
-        self.cluster.holds.has_holders.load(Relaxed)
+    /// Whether a cache may have holds, and so needs each entry's delta apart (L3).
+    pub(crate) fn may_have_holders(&self) -> bool {
+        self.cluster.holds.may_have_holders.load(Relaxed)
+    }
+
+    /// L8: call it before [`Self::advance`], with the record at the new position.
+    pub(crate) fn follow_record(&self, record: &OnRecord) {
+        let earlier = std::mem::replace(&mut *self.cluster.holds.on_record.lock(), record.clone());
+        let changes = record.changes_since(&earlier);
+        if !changes.is_empty() {
+            self.cluster.holds.are_known.store(true, Release);
+            self.granting.update(|grantor, _| {
+                changes.into_iter().for_each(|(agent, is_on)| grantor.note_record(agent, is_on));
+            });
+        }
+    }
+
+    pub(crate) fn on_record(&self) -> OnRecord {
+        self.cluster.holds.on_record.lock().clone()
+    }
+
+    /// L8: the agents on record that this node has not heard of lately.
+    pub(crate) fn missing(&self) -> Vec<(CacheName, AgentId)> {
+        let missing = self.granting.update(|grantor, now| grantor.missing(now).clone());
+        self.on_record().agents().filter(|(_, agent)| missing.contains(agent)).collect()
+    }
+
+    /// Notes which of these `events` are a provider's, and which resources they are about.
+    pub(crate) fn note_provisions(&self, events: &[TrailInput]) {
+        if !self.cluster.holds.are_known.load(Acquire) {
+            return;
+        }
+        let applied_at = Instant::now();
+        let provision = |event: &TrailInput| {
+            let TrailInput::Event(event) = event else { return None };
+            let EventKind::Write(request, _) = &event.kind else { return None };
+            let (request, changes, _) = Request::without_changes(request).ok()?;
+            let resource = Operation::id_in_reason(request.reason.filter(|_| changes > 0)?)?;
+            Some(Provision { resource, position: event.position, applied_at })
+        };
+        let mut latest = self.cluster.holds.provisions.lock();
+        latest.extend(events.iter().filter_map(provision));
+        let old = latest.partition_point(|it| it.applied_at + PROVISIONS_KEPT_FOR < applied_at);
+        let old = old.max(latest.len().saturating_sub(MOST_PROVISIONS));
+        latest.drain(..old);
     }
 
     /// What became of the holds that `position` took away, once none is closing or at the `deadline`.
@@ -61,17 +124,19 @@ impl Leases {
             return closed.or(Some(Closed { is_unsure: true, ..Closed::default() }));
         }
         let closed = Box::pin(self.await_closing(position, deadline)).await?;
-        Some(Closed { unheard: closed.unheard.max(closed.is_unsure.into()), ..closed })
+        let unheard = closed.unheard.max(closed.is_unsure.into());
+        let missing = closed.missing.saturating_sub(unheard - closed.unheard);
+        Some(Closed { unheard, missing, ..closed })
     }
 
-    /// Waits likewise for the holds that any earlier position took away.
-    pub(crate) async fn await_earlier_holds(&self, position: Position, deadline: Instant) {
-        if self.cluster.holds.are_known.load(Acquire) {
-            let open = self.cluster.tally.lock().open_before(position);
-            for earlier in open {
-                Box::pin(self.await_closing(earlier, deadline)).await;
-            }
-        }
+    /// L6: the latest entries up to `position` that changed a fact for this `resource` of a provider's.
+    /// Its request has no key to tell a resend by, and may take several entries.
+    pub(crate) fn provisions_upto(&self, resource: Id, position: Position) -> Vec<Position> {
+        let now = Instant::now();
+        let latest = self.cluster.holds.provisions.lock();
+        let recent = latest.iter().rev().take_while(|it| now < it.applied_at + PROVISIONS_KEPT_FOR);
+        let own = recent.filter(|it| it.resource == resource && it.position <= position);
+        own.map(|it| it.position).collect()
     }
 
     /// L7: the sessions that should have ended before `position`, and may not have.

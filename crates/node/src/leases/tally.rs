@@ -114,12 +114,6 @@ impl Tally {
         self.closings.of(clock::now(), write, &self.rosters, |node| self.collector.claimed_by(node))
     }
 
-    /// The earlier positions whose holds may still be closing.
-    pub(super) fn open_before(&self, position: Position) -> Vec<Position> {
-        let write = Token { origin: self.origin(), position };
-        Vec::from_iter(self.closings.open_before(clock::now(), write))
-    }
-
     fn release(&mut self) {
         let in_force = self.collector.in_force(&self.history, &self.rosters);
         if std::mem::replace(&mut self.in_force, in_force) == in_force {

@@ -10,8 +10,9 @@ use inforce_feed::Feed;
 use inforce_link::{Authority, Dialer, Identity};
 use inforce_log::{Body, Machine as _, Stamp};
 use inforce_protocol::ClockSetting::Steady;
+use inforce_protocol::{AgentId, Stint};
 use inforce_rights::Actor;
-use inforce_state::command;
+use inforce_state::command::{self, Command};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
@@ -119,4 +120,41 @@ fn the_log_is_told_before_anybody_can_use_an_entry() {
     machine.apply(&[suspensions(1, 1)], &before_use).unwrap();
     assert!(is_told.get(), "the log was not told");
     wait_until("it is fed", || !feed.ranges().is_empty());
+}
+
+/// The positions at which a cache can stop, once the log has been fed `upto` here.
+fn stops(feed: &Feed, upto: u64) -> Vec<u64> {
+    wait_until("they are fed", || feed.head().history.position() == Position(upto));
+    let mut stops = Vec::new();
+    while let Ok(Some(next)) = feed.next_after(Position(stops.last().copied().unwrap_or(0)), 0) {
+        stops.extend(next.range.sections.iter().map(|it| it.upto.0));
+    }
+    stops
+}
+
+/// L3: a server with holds may catch up from what a node has replayed before it heard of that server.
+#[test]
+fn a_node_that_has_just_started_keeps_entries_apart() {
+    let Lone { mut machine, feed, _data, .. } = start();
+    machine.apply(&[suspensions(1, 1), suspensions(2, 2), suspensions(3, 3)], &|| ()).unwrap();
+    assert_eq!(stops(&feed, 3), [1, 2, 3]);
+}
+
+/// L3: a node may never hear the relay of such a server.
+#[test]
+fn entries_are_kept_apart_while_an_agent_is_on_record() {
+    let Lone { mut machine, feed, _data, .. } = start();
+    let mut noted = |position, stint| {
+        let holds = Command::Holds { server: "web".parse().unwrap(), agent: AgentId(7), stint };
+        let Body::Proposed { stamp, .. } = suspensions(position, 1).body else { unreachable!() };
+        let body = Body::Proposed { stamp, command: Some(holds.encode()) };
+        let later = (position + 1..position + 3).map(|it| suspensions(it, it as usize));
+        let first = Committed { position: Position(position), term: 1, body };
+        machine.apply(&Vec::from_iter([first].into_iter().chain(later)), &|| ()).unwrap();
+        wait_until("it is sure", || !machine.leases.may_have_holders());
+    };
+    noted(1, Stint::default());
+    noted(4, Stint::default().saying(true));
+    noted(7, Stint::LAST);
+    assert_eq!(stops(&feed, 9)[3..], [4, 5, 6, 9]);
 }

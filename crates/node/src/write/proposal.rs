@@ -10,7 +10,7 @@ use inforce_api::{Change, Ulid, WriteRequest};
 use inforce_ledger::{Op, Request};
 use inforce_protocol::Position;
 use inforce_rights::{Act, Actor, Credential};
-use inforce_scim::{Kind, Operation};
+use inforce_scim::{Id, Kind, Operation};
 use inforce_state::command::{self, Command, FirstSent, MAX_FUEL, MAX_UNSTAGED_BYTES, Write};
 
 use super::Writer;
@@ -58,9 +58,8 @@ pub(crate) struct Proposal {
     pub(crate) lets_in: bool,
     /// Whether the request has an idempotency key, so that a retry applies only once.
     pub(super) repeatable: bool,
-    /// L6: whether an entry at an unknown, earlier position may have taken the access away for it.
-    /// A provider's request has no key to tell a resend by, and may take several entries.
-    pub(super) may_follow_up: bool,
+    /// L6: a provider's resource, for which an earlier entry may have taken the access away.
+    pub(crate) follows_up: Option<Id>,
     /// L6: whether it may change a binding, so that scoped servers load afresh and never apply it.
     pub(super) may_rebind: bool,
     /// Whether its sender may count on this node's having applied it, once it has returned.
@@ -84,7 +83,7 @@ impl Proposal {
             has_joins: false,
             lets_in: false,
             repeatable: false,
-            may_follow_up: false,
+            follows_up: None,
             may_rebind: false,
             awaits_this_node: is_large,
             is_watched: true,
@@ -160,8 +159,11 @@ impl Proposal {
             Self::new(command, actor, urgency, operation.members())
         };
         let lock_out = operation.lock_out().filter(|it| it.encode() != operation.encode());
-        let may_follow_up = !matches!(operation, Operation::Create(..));
-        Self { lock_out: lock_out.map(|it| encode(&it).into()), may_follow_up, ..encode(operation) }
+        let follows_up = match *operation {
+            Operation::Create(..) => None,
+            Operation::Revise(id, _) | Operation::Delete(id) => Some(id),
+        };
+        Self { lock_out: lock_out.map(|it| encode(&it).into()), follows_up, ..encode(operation) }
     }
 
     /// Its sender need not hear of it until it is in force, which spares waking their task twice.

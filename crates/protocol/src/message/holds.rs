@@ -33,6 +33,9 @@ const _: () = assert!(
 /// How long a cache or a relay can repeat a tally on a new link. No write waits nearly that long.
 pub const TALLIES_KEPT_FOR: Duration = Duration::from_secs(30);
 
+/// What a node is unsure up to, for as long as its doubt lasts.
+pub(crate) const EVERY_POSITION: Position = Position(u64::MAX);
+
 /// The entries after `after`, up to `upto`, of which one took a hold away. That is a single entry,
 /// unless a node had joined them before it heard of any holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -141,8 +144,18 @@ pub struct NodeHolds {
     pub sums: Vec<(Blame, HoldCount)>,
     /// From each of these positions on, it has vouched without having heard so many caches with holds.
     pub unheard: Vec<(Position, u32)>,
+    /// The same for the agents that are missing (L8). It follows the message that has the rest.
+    #[serde(skip)]
+    pub missing: Vec<(Position, u32)>,
     /// Up to here, it may have vouched without knowing of some cache with holds.
     pub unsure_upto: Position,
     /// The sessions that should have ended.
     pub leftovers: Vec<Leftover>,
+}
+
+impl NodeHolds {
+    /// Whether the node is still unsure of every position that it vouches for (L5).
+    pub fn is_unsure(&self) -> bool {
+        self.unsure_upto == EVERY_POSITION
+    }
 }

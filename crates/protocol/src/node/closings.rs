@@ -1,6 +1,6 @@
 //! Collecting what the nodes say of holds, to decide what a write's receipt says of them (L6).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -27,6 +27,8 @@ pub struct Closed {
     pub unconfirmed: u32,
     /// The caches with holds that have not said whether it took any of theirs.
     pub unheard: u32,
+    /// The further agents that may have sessions, and have been silent for too long to be among those (L8).
+    pub missing: u32,
     /// Whether there may be more of those, of which the nodes that have vouched do not know (L5).
     pub is_unsure: bool,
     /// Whether some of the unconfirmed still have time, so that the write should wait.
@@ -39,8 +41,30 @@ struct Word {
     origin: Origin,
     has_holders: bool,
     sums: Bulletin<Blame, HoldCount>,
-    unheard: BTreeMap<Position, u32>,
+    unheard: Steps,
+    missing: Steps,
     unsure_upto: Position,
+}
+
+/// A count that changes at some positions.
+#[derive(Debug, Default)]
+struct Steps(BTreeMap<Position, u32>);
+
+impl Steps {
+    fn extend(&mut self, steps: &[(Position, u32)]) {
+        self.0.extend(steps.iter().copied());
+        while self.0.len() > MOST_SUMS {
+            self.0.pop_first();
+        }
+    }
+
+    fn at(&self, position: Position) -> u32 {
+        self.0.range(..=position).next_back().map_or(0, |(_, &count)| count)
+    }
+
+    fn all(&self) -> Vec<(Position, u32)> {
+        self.0.iter().map(|(&from, &count)| (from, count)).collect()
+    }
 }
 
 /// What one node has said of one write.
@@ -50,6 +74,7 @@ struct Said {
     /// Those of the closed that are not left to a later entry.
     has_closed: u32,
     unheard: u32,
+    missing: u32,
     is_unsure: bool,
 }
 
@@ -75,7 +100,8 @@ impl Word {
         Said {
             count: own.sum(),
             has_closed: last.map(|(_, &count)| count).sum::<HoldCount>().closed,
-            unheard: self.unheard.range(..=position).next_back().map_or(0, |(_, &count)| count),
+            unheard: self.unheard.at(position),
+            missing: self.missing.at(position),
             is_unsure: false,
         }
     }
@@ -98,10 +124,8 @@ impl Closings {
         word.unsure_upto = news.unsure_upto;
         news.sums.iter().for_each(|&(blame, count)| word.sums.post(now, blame, count));
         word.sums.forget(now, SUMS_KEPT_FOR, MOST_SUMS);
-        word.unheard.extend(news.unheard.iter().copied());
-        while word.unheard.len() > MOST_SUMS {
-            word.unheard.pop_first();
-        }
+        word.unheard.extend(&news.unheard);
+        word.missing.extend(&news.missing);
     }
 
     /// A new link to `node` has opened, on which it will say [everything](Self::said_by) again.
@@ -116,7 +140,8 @@ impl Closings {
             has_holders: word.has_holders,
             unsure_upto: word.unsure_upto,
             sums: word.sums.since(0).map(|(blame, &count)| (blame, count)).collect(),
-            unheard: word.unheard.iter().map(|(&from, &count)| (from, count)).collect(),
+            unheard: word.unheard.all(),
+            missing: word.missing.all(),
             leftovers: self.leftovers.current(now).collect(),
         })
     }
@@ -124,14 +149,6 @@ impl Closings {
     /// L7: the sessions that should have ended before `position`, and may not have.
     pub fn left_over(&self, now: Moment, position: Position) -> Vec<Leftover> {
         self.leftovers.current(now).filter(|it| it.sessions > 0 && it.since < position).collect()
-    }
-
-    /// The positions before `write` that took away holds which may still be closing.
-    pub fn open_before(&self, now: Moment, write: Token) -> BTreeSet<Position> {
-        let words = self.words.values().filter(|word| word.origin == write.origin);
-        let sums = words.flat_map(|word| word.sums.recent(now, CLOSING_FOR));
-        let open = sums.filter(|(blame, count)| blame.upto < write.position && count.is_pending());
-        open.map(|(blame, _)| blame.upto).collect()
     }
 
     /// L6: what is known of the holds that `write` took away, once a majority has `vouched` for it.
@@ -169,10 +186,15 @@ impl Closings {
         let disputed = if left == 0 { most(majority, HoldCount::open) } else { 0 };
         let may_agree =
             disputed > 0 && self.words.values().any(|it| it.is_fresh(now, write.position));
+        // L8: every node has the whole record, so one that has heard all who are on it is enough.
+        let silent = |it: &Said| it.unheard.saturating_add(it.missing);
+        let best = words.iter().min_by_key(|it| (it.is_unsure, silent(it)))?;
+        let unheard = majority.last()?.unheard.max(best.unheard);
         Some(Closed {
             closed: words.iter().map(|it| it.has_closed).max().unwrap_or(0).min(closed - disputed),
             unconfirmed: left + disputed,
-            unheard: majority.last().map_or(0, |it| it.unheard),
+            unheard,
+            missing: silent(best).saturating_sub(unheard),
             // The roster that vouched for so early a write is no longer known.
             is_unsure: write.position <= rosters.settled_at()
                 || majority.iter().any(|it| it.is_unsure),

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::missing::Missing;
 use crate::bulletin::Bulletin;
 use crate::leftovers::Leftovers;
+use crate::message::holds::EVERY_POSITION;
 use crate::{
-    Blame, HOLDS_END_WITHIN, Heard, HoldCount, HoldTally, Incarnation, LogPrefix, Moment,
+    AgentId, Blame, HOLDS_END_WITHIN, Heard, HoldCount, HoldTally, Incarnation, LogPrefix, Moment,
     NodeHolds, Position, RelayHolds, RelayId,
 };
 
@@ -24,9 +26,6 @@ const PLAUSIBLE_POSITIONS: u64 = 1 << 20;
 
 /// A link that has been silent for this long has ended, so nothing more will be said of its roll.
 const ROLLS_KEPT_FOR: Duration = Duration::from_secs(600);
-
-/// What a node is unsure up to, for as long as its doubt lasts.
-const EVERY_POSITION: Position = Position(u64::MAX);
 
 type RelayKey = (RelayId, Incarnation);
 
@@ -59,6 +58,8 @@ pub(super) struct Holders {
     listings: BTreeMap<Incarnation, SmallVec<[u64; 2]>>,
     tallies: Bulletin<Blame, BTreeMap<Incarnation, HoldCount>>,
     unheard: u32,
+    missing: Missing,
+    told_missing: u32,
     unsure_upto: Position,
     has_holders: bool,
     /// What the nodes have yet to be told, but for the sums after the version `told`.
@@ -136,8 +137,10 @@ impl Holders {
         if heard == Heard::Gone {
             roll.caches.remove(&cache);
             listings.retain(|it| *it != number);
+            self.missing.note_rolls();
         } else if roll.caches.insert(cache) {
             listings.push(number);
+            self.missing.note_rolls();
         }
         if listings.is_empty() {
             self.listings.remove(&cache);
@@ -159,6 +162,7 @@ impl Holders {
     pub(super) fn note_lease(&mut self, relay: &RelayKey, end: Moment) {
         for roll in self.rolls.values_mut().filter(|it| !it.is_replaced) {
             if is_same(&roll.relay, relay) {
+                self.missing.note_renewal(roll.until);
                 roll.until = roll.until.max(end + HOLDS_END_WITHIN);
             }
         }
@@ -177,6 +181,20 @@ impl Holders {
         if std::mem::replace(&mut self.unheard, unheard) != unheard {
             self.news.get_or_insert_default().unheard.push((last.next(), unheard));
         }
+        let missing = self.missing(now).len() as u32;
+        if std::mem::replace(&mut self.told_missing, missing) != missing {
+            self.news.get_or_insert_default().missing.push((last.next(), missing));
+        }
+    }
+
+    pub(super) fn note_record(&mut self, agent: AgentId, is_on_record: bool) {
+        self.missing.note_record(agent, is_on_record);
+    }
+
+    /// L8: the agents on record of which no roll can say whether they have been heard.
+    #[inline]
+    pub(super) fn missing(&mut self, now: Moment) -> &BTreeSet<AgentId> {
+        self.missing.find(now, self.rolls.values().map(|it| (it.until, &it.caches)))
     }
 
     /// L5: whether the node [`is_unsure`](super::doubt) as it vouches beyond `last`.

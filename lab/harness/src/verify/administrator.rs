@@ -234,7 +234,10 @@ impl Administrator {
                 at: span.to,
                 closed: holds.closed,
                 unconfirmed: holds.unconfirmed - holds.revoked_earlier.unwrap_or(0),
-                unheard_end_within_ms: holds.unheard_end_within_ms,
+                // A missing server has told its sessions long ago, and so excuses nothing.
+                unheard_end_within_ms: holds
+                    .unheard_end_within_ms
+                    .filter(|_| holds.servers_unheard > holds.servers_missing.unwrap_or(0)),
             }));
         }
         let reply = reply.map(|reply| reply.write);

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use inforce_protocol::node::{Closed, Closings};
-use inforce_protocol::{Moment, NodeHolds, NodeName, Position, Token};
+use inforce_protocol::{AgentId, Moment, NodeHolds, NodeName, Position, Stint, Token};
 
 use super::{Verdict, require};
 use crate::clock::{Time, ms};
 use crate::log::{Entry, Log};
-use crate::party::NodeId;
+use crate::party::{NodeId, ServerId};
 use crate::tally::{Count, Tally};
 
 /// No first attempt of a write waits for longer, and no tally is repeated for much longer.
@@ -16,10 +16,12 @@ const JUDGED_FOR: Time = ms(8_000);
 
 /// One hold, as it really is.
 struct Hold {
-    cache: usize,
+    agent: AgentId,
     is_closed: bool,
     /// It was revoked for want of a lease, before any write took it away.
     has_lapsed: bool,
+    /// Its session has ended after that, still before the write.
+    has_ended: bool,
 }
 
 /// Hears each node's word at once, and knows every hold.
@@ -31,8 +33,10 @@ pub(crate) struct HoldsJudge {
     holds: BTreeMap<Position, Vec<Hold>>,
     /// When that was first in force.
     in_force_at: BTreeMap<Position, Time>,
-    /// For each cache, when applications that hear no more from it end their sessions.
+    /// For each agent, when applications that hear no more from it end their sessions.
     silent_by: Vec<Time>,
+    /// Each server's latest.
+    agents: BTreeMap<usize, AgentId>,
     closings: Closings,
     vouched: [Position; NodeId::COUNT],
 }
@@ -41,18 +45,20 @@ pub(crate) struct HoldsJudge {
 pub(crate) type HoldId = (Position, usize);
 
 impl HoldsJudge {
-    pub(crate) fn new_cache(&mut self) -> usize {
+    /// A new agent of `server`, and the one before it.
+    pub(crate) fn new_agent(&mut self, server: ServerId) -> (AgentId, Option<AgentId>) {
+        let agent = AgentId(self.silent_by.len() as u64);
         self.silent_by.push(Time::ZERO);
-        self.silent_by.len() - 1
+        (agent, self.agents.insert(server.0, agent))
     }
 
-    pub(crate) fn covered(&mut self, cache: usize, silent_by: Time) {
-        self.silent_by[cache] = silent_by;
+    pub(crate) fn covered(&mut self, agent: AgentId, silent_by: Time) {
+        self.silent_by[agent.0 as usize] = silent_by;
     }
 
-    pub(crate) fn taken(&mut self, cache: usize, write: Position) -> HoldId {
+    pub(crate) fn taken(&mut self, agent: AgentId, write: Position) -> HoldId {
         let holds = self.holds.entry(write).or_default();
-        holds.push(Hold { cache, is_closed: false, has_lapsed: false });
+        holds.push(Hold { agent, is_closed: false, has_lapsed: false, has_ended: false });
         (write, holds.len() - 1)
     }
 
@@ -62,6 +68,10 @@ impl HoldsJudge {
 
     pub(crate) fn lapsed(&mut self, (write, nth): HoldId) {
         self.holds.entry(write).or_default()[nth].has_lapsed = true;
+    }
+
+    pub(crate) fn ended(&mut self, (write, nth): HoldId) {
+        self.holds.entry(write).or_default()[nth].has_ended = true;
     }
 
     pub(crate) fn node_started(&mut self, node: NodeId) {
@@ -99,14 +109,30 @@ impl HoldsJudge {
                     OpenHold,
                     "the receipt of {write} says {receipt:?}, and {closed} are closed"
                 );
-                let is_open =
-                    |it: &Hold| !it.is_closed && !it.has_lapsed && now < self.silent_by[it.cache];
+                let is_open = |it: &Hold| {
+                    !it.is_closed && !it.has_lapsed && now < self.silent_by[it.agent.0 as usize]
+                };
                 if holds.iter().any(is_open) && !receipt.is_unsure {
                     tally.add(Count::OpenHoldsOnUnheardServers, (receipt.unheard > 0).into());
                     require!(
                         receipt.unconfirmed + receipt.unheard > 0,
                         OpenHold,
                         "nodes {nodes:b} say that all holds of {write} are closed, and one is open"
+                    );
+                }
+                // L8: however long ago it was told, unless its server's next agent has reported.
+                let may_be_open = |it: &Hold| {
+                    !it.is_closed && !it.has_ended && log.last().stint_of(it.agent) != Stint::LAST
+                };
+                if holds.iter().any(may_be_open)
+                    && !receipt.is_unsure
+                    && receipt.unconfirmed + receipt.unheard == 0
+                {
+                    tally.count(Count::OpenSessionsOnMissingServers);
+                    require!(
+                        receipt.missing > 0,
+                        OpenHold,
+                        "nodes {nodes:b} miss no server at {write}, and a session may be open"
                     );
                 }
             }
@@ -120,7 +146,9 @@ impl HoldsJudge {
             let closed = holds.iter().filter(|hold| hold.is_closed).count();
             let receipt = self.receipt(log.last(), write, u32::MAX);
             require!(
-                receipt.is_some_and(|it| it.closed as usize == closed && !it.is_closing),
+                receipt.is_some_and(|it| it.closed as usize == closed
+                    && !it.is_closing
+                    && it.missing == 0),
                 Stuck,
                 "the receipt of {write} says {receipt:?}, and {closed} are closed"
             );

@@ -37,6 +37,8 @@ pub(super) struct Process<L> {
     run_id: RunId,
     clock: Clock,
     applied: Rc<Entry>,
+    /// The entry whose record of agents the grantor has (L8).
+    recorded: Rc<Entry>,
     ledger: L,
     window: Window,
     /// The relays that it feeds, and whether with everything.
@@ -76,6 +78,7 @@ impl<L: Ledger> Process<L> {
             window: Window::new(applied.position()),
             followers: BTreeMap::new(),
             applied,
+            recorded: Rc::default(),
             grantor: Grantor::new(clock.read(env.now), id.name()),
             collector: Collector::default(),
             meter: DelayMeter::new(clock.read(env.now)),
@@ -290,6 +293,12 @@ impl<L: Ledger> Process<L> {
     fn advance(&mut self, env: &mut Env) {
         let now = self.clock.read(env.now);
         let position = self.applied.position();
+        let earlier = std::mem::replace(&mut self.recorded, Rc::clone(&self.applied));
+        for (&agent, stint) in self.applied.stints.iter() {
+            if stint.is_on_record() != earlier.stint_of(agent).is_on_record() {
+                self.grantor.note_record(agent, stint.is_on_record());
+            }
+        }
         self.grantor.advance(now, self.applied.head.history.clone());
         self.grantor.note_state(now, &self.applied.rosters, false);
         self.unvouched.push_back((now, position));

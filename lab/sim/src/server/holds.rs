@@ -1,23 +1,37 @@
 //! A model of an agent's holds and their applications, around the production replica.
 //!
-//! Each hold is doomed from the start to be taken away by some later entry.
+//! Each hold is doomed from the start to be taken away by some later entry. Each incarnation is an agent
+//! of its own, which takes the server's earlier ones off the record (L8).
 
 use inforce_protocol::cache::{Closing, Replica};
-use inforce_protocol::{Blame, GRACE_PERIOD, HOLDS_CURRENT_FOR, Moment, Position};
+use inforce_protocol::{
+    AgentId, Blame, GRACE_PERIOD, HOLDS_CURRENT_FOR, Incarnation, Moment, Position, Stint,
+};
 
 use crate::clock::{Clock, Time, ms};
 use crate::env::Env;
+use crate::event::{Event, Proposal};
 use crate::judge::HoldId;
+use crate::log::Entry;
+use crate::party::ServerId;
 use crate::tally::Count;
 
 const CLOSE_WITHIN: Time = ms(250);
 const MOST_STANDING: usize = 4;
 
+/// How long an application may ignore that its hold has lapsed.
+const STUCK_FOR: Time = ms(20_000);
+
 /// One incarnation's holds.
 #[derive(Clone, Default)]
 pub(super) struct Holds {
-    cache: Option<usize>,
+    /// There is none in a scene without holds.
+    agent: Option<AgentId>,
+    stint: Stint,
+    stated: Stint,
     standing: Vec<HoldId>,
+    /// Those that have lapsed and are still watched, each with the end of its session.
+    stuck: Vec<(HoldId, Time)>,
     /// Each with the next step of its closing, and when that comes.
     revoked: Vec<(HoldId, Closing, Time)>,
     wanted_at: Time,
@@ -29,7 +43,26 @@ fn blame((upto, _): HoldId) -> Blame {
     Blame { upto, after: upto.previous() }
 }
 
+fn propose(env: &mut Env, agent: AgentId, stint: Stint) {
+    let lag = env.lag();
+    env.after(lag, Event::Commit(env.current, Proposal::Holds(agent, stint)));
+}
+
 impl Holds {
+    pub(super) fn new(env: &mut Env, server: ServerId) -> Self {
+        if !env.judge.holds.is_on {
+            return Self::default();
+        }
+        let (agent, earlier) = env.judge.holds.new_agent(server);
+        earlier.into_iter().for_each(|earlier| propose(env, earlier, Stint::LAST));
+        Self { agent: Some(agent), ..Self::default() }
+    }
+
+    /// Makes `name` that of one of this agent's incarnations.
+    pub(super) fn mark(&self, name: Incarnation) -> Incarnation {
+        self.agent.map_or(name, |agent| agent.incarnation(u128::from_le_bytes(name.0) as u64))
+    }
+
     /// The state is at `position`, which the replica has yet to hear.
     pub(super) fn sift(
         &mut self,
@@ -38,6 +71,10 @@ impl Holds {
         position: Position,
         replica: &mut Replica,
     ) {
+        for (id, _) in self.stuck.extract_if(.., |(id, _)| id.0 <= position) {
+            replica.count_hold(now, blame(id), Closing::Begun);
+            self.revoked.push((id, Closing::Overdue, env.now));
+        }
         for id in self.standing.extract_if(.., |id| id.0 <= position) {
             replica.count_hold(now, blame(id), Closing::Begun);
             self.revoked.push(match env.dice.chance(0.8) {
@@ -47,35 +84,46 @@ impl Holds {
         }
     }
 
-    /// Call it before each tick. No hold is taken while the cache `is_applying` a range.
+    /// Call it before each tick. There is no `state`, and no hold is taken, while a range is applied.
     pub(super) fn attend(
         &mut self,
         env: &mut Env,
         clock: Clock,
-        is_applying: bool,
+        state: Option<&Entry>,
         replica: &mut Replica,
     ) {
-        if !env.judge.holds.is_on {
-            return;
-        }
-        let cache = *self.cache.get_or_insert_with(|| env.judge.holds.new_cache());
+        let Some(agent) = self.agent else { return };
         let now = clock.read(env.now);
         if now >= self.covered_until + GRACE_PERIOD {
             env.tally.add(Count::HoldsEndedForWantOfALease, self.standing.len() as u64);
-            self.standing.drain(..).for_each(|id| env.judge.holds.lapsed(id));
+            for id in self.standing.drain(..) {
+                env.judge.holds.lapsed(id);
+                self.stuck.push((id, env.now + env.dice.spell(STUCK_FOR)));
+            }
         }
+        let ended = self.stuck.extract_if(.., |&mut (_, end)| end <= env.now);
+        ended.for_each(|(id, _)| env.judge.holds.ended(id));
         self.go_on_closing(env, now, replica);
         let is_wanted = env.now >= self.wanted_at && self.standing.len() < MOST_STANDING;
-        replica.declare_holds(now, is_wanted || self.standing.len() + self.revoked.len() > 0);
+        let sessions = self.standing.len() + self.stuck.len() + self.revoked.len();
+        let stint = self.stint.saying(is_wanted || sessions > 0);
+        self.stint = stint;
+        let is_noted = state.is_some_and(|it| it.stint_of(agent) == stint);
+        replica.declare_holds(now, stint.is_on_record() || !is_noted && stint != Stint::default());
         self.covered_until = replica.holds_covered_until();
         let current_until = Some(self.covered_until).filter(|&it| it > Moment::ZERO);
         let current_until = current_until.map(|it| it + HOLDS_CURRENT_FOR);
         let silent_by = current_until.map_or(Time::ZERO, |it| clock.reaches(it + GRACE_PERIOD));
-        env.judge.holds.covered(cache, silent_by);
-        if is_wanted && Some(now) < current_until && !is_applying {
+        env.judge.holds.covered(agent, silent_by);
+        let is_current = Some(now) < current_until;
+        if self.stated != stint && (is_current || !stint.is_on_record()) {
+            self.stated = stint;
+            propose(env, agent, stint);
+        }
+        if is_wanted && is_current && is_noted {
             let write = replica.head().history.position().0 + env.dice.within(1..12) as u64;
             env.note(format_args!("    takes a hold that ends at {write}"));
-            self.standing.push(env.judge.holds.taken(cache, Position(write)));
+            self.standing.push(env.judge.holds.taken(agent, Position(write)));
             self.wanted_at = env.now + env.dice.spell(ms(2_000));
         } else if is_wanted && env.now >= self.hurried_at + ms(15) {
             self.hurried_at = env.now;

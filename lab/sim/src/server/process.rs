@@ -67,7 +67,8 @@ impl<I: Index> Process<I> {
         host: &mut Host,
         from: &Snapshot,
     ) -> Result<Self, Violation> {
-        let incarnation = new_incarnation(env, host);
+        let holds = Holds::new(env, host.id);
+        let incarnation = holds.mark(new_incarnation(env, host));
         let entry = &from.entry;
         let now = host.clock.read(env.now);
         let site_relays = host.site_relays.len();
@@ -77,7 +78,7 @@ impl<I: Index> Process<I> {
             replica: Replica::new(now, incarnation, settings, entry.head.clone()),
             incarnation,
             rounds: Rounds::default(),
-            holds: Holds::default(),
+            holds,
             index: I::load(&from.bytes, entry.position()),
             region: Rc::new(Region::new(incarnation, Rc::clone(entry), host.knows)),
             dials: Dials::default(),
@@ -165,7 +166,8 @@ impl<I: Index> Process<I> {
         self.rounds.advance(env, host, &self.region, &mut self.replica);
         let mut ending = self.work(env, host)?;
         if ending.is_none() && env.now >= host.paused_until && !self.leaving {
-            self.holds.attend(env, host.clock, self.busy, &mut self.replica);
+            let state = Some(self.region.state()).filter(|_| !self.busy);
+            self.holds.attend(env, host.clock, state.as_deref(), &mut self.replica);
             self.replica.tick(now);
             ending = self.work(env, host)?;
             self.note_home(env);
@@ -184,7 +186,7 @@ impl<I: Index> Process<I> {
     fn watch_host(&mut self, env: &mut Env, host: &Host) {
         // The real driver carries out every effect before it looks again. This one may be paused first.
         if self.old_name.is_none() && self.rounds.has_break(env, host, &self.region) {
-            self.incarnation = new_incarnation(env, host);
+            self.incarnation = self.holds.mark(new_incarnation(env, host));
             self.old_name = Some(self.replica.rename(host.clock.read(env.now), self.incarnation));
         }
     }

@@ -81,7 +81,10 @@ impl<M: Model> World<M> {
                 self.env.tally.count(Count::HoldsReleased);
                 self.env.logs[history.0].set_held(false);
             }
-            Proposal::Settle(_) | Proposal::Retire => return,
+            Proposal::Holds(agent, stint) if last.stint_of(agent) < stint => {
+                self.env.logs[history.0].note_stint(agent, stint);
+            }
+            Proposal::Settle(_) | Proposal::Retire | Proposal::Holds(..) => return,
         }
         self.replicate(history);
     }

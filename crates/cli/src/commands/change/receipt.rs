@@ -48,15 +48,20 @@ fn of_holds(holds: HoldsReceipt) -> impl Iterator<Item = String> {
         let sessions = count(holds.unconfirmed, "session");
         format!("{sessions} may still be open: told to close, but unconfirmed")
     });
-    let unheard = holds.unheard_end_within_ms.map(|ms| {
+    let lately = holds.servers_unheard.saturating_sub(holds.servers_missing.unwrap_or(0));
+    let unheard = holds.unheard_end_within_ms.filter(|_| lately > 0).map(|ms| {
         format!(
             "{} with open sessions did not answer: any that this takes away there will be told to \
              close within {} s",
-            count(holds.servers_unheard, "server"),
+            count(lately, "server"),
             ms.div_ceil(1_000)
         )
     });
-    unconfirmed.into_iter().chain(unheard)
+    let missing = holds.servers_missing.map(|missing| {
+        let servers = count(missing, "missing server");
+        format!("sessions may still be open on {servers}: see `inforce status`")
+    });
+    unconfirmed.into_iter().chain(unheard).chain(missing)
 }
 
 fn of_changes(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {

@@ -134,6 +134,7 @@ function administered(action, { text, resource, time }) {
       : "everything";
     return ["Have ", list([...servers, ...relays]), " hold ", held];
   }
+  if (action.strike_off) return ["Strike off the missing server ", text(action.strike_off.server)];
   if (action.revoke_server) return ["Revoke the server ", text(action.revoke_server.server)];
   if (roster) {
     const added = roster.add ? [["add ", text(roster.add.name)]] : [];

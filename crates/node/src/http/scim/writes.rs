@@ -186,8 +186,19 @@ impl Submission<'_> {
     async fn commit(&self, proposal: Proposal) -> Result<Result<Option<Resource>, Error>, Problem> {
         let proposed = Instant::now();
         loop {
-            let committing = self.api.node.writer.commit::<Answer>(proposal.clone(), |_, _| true);
-            let (answer, _, census) = committing.await?;
+            let mut committed_at = proposed;
+            let note = |_: &Answer, _| {
+                committed_at = Instant::now();
+                true
+            };
+            let (answer, position, census) =
+                self.api.node.writer.commit(proposal.clone(), note).await?;
+            if let Some(resource) = proposal.follows_up
+                && !matches!(answer, Ok(Ok(Progress::Partial)))
+            {
+                let entries = self.api.leases.provisions_upto(resource, position);
+                self.api.close_sessions_unseen(&entries, committed_at).await;
+            }
             match answer.unwrap_or_else(|refusal| Err(Problem::from(refusal).into())) {
                 Ok(Progress::Partial) => {}
                 Ok(Progress::Done(resource)) => {

@@ -1,0 +1,86 @@
+//! The record of the servers that may have sessions open (L8).
+//!
+//! Rolls are in memory, and forget a silent cache once its holds must have been revoked. That its sessions
+//! have also ended, only its server can say. So an agent has the log put it on record before its first
+//! hold, and take it off after its last session. An agent that is on record and on no roll is *missing*,
+//! and no removal is verified meanwhile. Nothing waits for it. The record outlasts every restart, so a
+//! server that never returns stays missing until an operator strikes it off.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, Origin, Position};
+
+/// A random name of an agent's process. Each of its incarnations ends with it, so rolls name it too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AgentId(pub u64);
+
+impl AgentId {
+    /// The process whose incarnation `cache` is.
+    pub fn of(cache: Incarnation) -> Self {
+        Self((u128::from_le_bytes(cache.0) >> 64) as u64)
+    }
+
+    /// The name of one of its incarnations, given a `random` number.
+    pub fn incarnation(self, random: u64) -> Incarnation {
+        Incarnation((u128::from(self.0) << 64 | u128::from(random)).to_le_bytes())
+    }
+}
+
+impl fmt::Display for AgentId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl std::str::FromStr for AgentId {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(Self)
+    }
+}
+
+/// Counts how often an agent has asked to go on record and off it. The log keeps the highest, so a
+/// request that is repeated or overtaken undoes no later one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stint(u64);
+
+impl Stint {
+    /// What a server's next agent says of one that has ended.
+    pub const LAST: Self = Self(u64::MAX - 1);
+
+    /// Whether the agent may have sessions.
+    pub fn is_on_record(self) -> bool {
+        self.0 % 2 == 1
+    }
+
+    /// This one, if it says whether the agent `has_sessions`, and otherwise the next.
+    #[must_use]
+    pub fn saying(self, has_sessions: bool) -> Self {
+        Self(self.0 + u64::from(self.is_on_record() != has_sessions))
+    }
+}
+
+/// What an agent asks a node to have the log say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldsStatement {
+    /// The history that the agent follows.
+    pub origin: Origin,
+    /// Itself, or the one that its server had before.
+    pub agent: AgentId,
+    /// Whether that may have sessions.
+    pub stint: Stint,
+}
+
+/// A node's reply to a [`HoldsStatement`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recorded {
+    /// The log says so from this position on.
+    At(Position),
+    /// The cluster's version has no such record yet.
+    NotKept,
+    /// This node cannot say, for this reason.
+    Failed(String),
+}
