@@ -46,9 +46,7 @@ impl Original {
         for &(position, mishap) in mishaps {
             let why = match mishap {
                 Mishap::Dropped => "no longer applies, so repeat any of it that should",
-                Mishap::NotJudged => {
-                    "was too large to be judged again, so it may carry the mistake along"
-                }
+                Mishap::NotJudged => "cannot be judged again, so it may carry the mistake along",
             };
             affected.push(Affected { entry: self.entry_at(position)?, why: why.to_owned() });
         }
@@ -66,7 +64,9 @@ impl Original {
 
     fn entry_at(&self, position: Position) -> io::Result<AuditEntry> {
         let entry = self.first_after(position.previous(), None)?;
-        Ok(entry.filter(|it| it.position == position).expect("a request has applied there"))
+        let trimmed =
+            || io::Error::other(format!("the audit trail has been trimmed past {position}"));
+        entry.filter(|it| it.position == position).ok_or_else(trimmed)
     }
 
     /// The first request after the first mistake that applied, is no mistake, and names `subject`.

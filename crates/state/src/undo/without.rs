@@ -13,9 +13,11 @@ use std::io;
 use bytes::Bytes;
 use inforce_api::{AuditOutcome, Name, Reason};
 use inforce_audit::{EventKind, TrailInput};
+use inforce_ledger::Request;
 use inforce_log::{Body, Committed, Skipped, Stamp};
 use inforce_protocol::{NodeName, Position};
 use inforce_rights::ROOT_ACTOR;
+use inforce_scim::Naming;
 
 use crate::command::Command;
 use crate::provision::{Answer, Progress};
@@ -42,6 +44,8 @@ enum Fate {
     Undecided,
     /// With this reply.
     Declined(Bytes),
+    /// Root has repeated a provider's request that an earlier restore had left out, as its changes.
+    Repeated,
     /// A provider's request has applied.
     Provided {
         /// There is none if it was staged at once, since a stage has only the write that it came to.
@@ -85,6 +89,12 @@ impl Undo {
     /// The old and the new name of each user or group that a mistake has renamed.
     pub fn renames(&self) -> &[[Name; 2]] {
         &self.renames
+    }
+
+    fn note(&mut self, position: Position, fate: Fate) {
+        if self.mistakes.first().is_some_and(|&first| first < position) {
+            self.fates.insert(position, fate);
+        }
     }
 }
 
@@ -143,15 +153,17 @@ impl State {
                 let command = match (key, attempt) {
                     (Some(key), Attempt::Commit) => undo.ran_out.get(&key).cloned(),
                     (_, Attempt::Whole(command)) if is_partial => Some(command),
+                    _ if self.mode.held && repeats_provider(consequences) => {
+                        undo.note(position, Fate::Repeated);
+                        return Ok(());
+                    }
                     _ => return Ok(()),
                 };
                 Fate::Provided { command, is_partial }
             }
             (Some(_), ..) => Fate::Declined(reply),
         };
-        if undo.mistakes.first().is_some_and(|&first| first < position) {
-            undo.fates.insert(position, fate);
-        }
+        undo.note(position, fate);
         Ok(())
     }
 
@@ -201,7 +213,7 @@ impl State {
                 None
             }
             _ if !has_applied => Some(Mishap::Dropped),
-            Some(Fate::Provided { command: None, .. }) => Some(Mishap::NotJudged),
+            Some(Fate::Repeated | Fate::Provided { command: None, .. }) => Some(Mishap::NotJudged),
             Some(Fate::Provided { is_partial: true, .. }) => None,
             _ => (is_providers && is_partial(&reply)).then_some(Mishap::Dropped),
         })
@@ -239,6 +251,13 @@ fn providers_key(command: &[u8]) -> Option<String> {
         Command::Provision(provision) => Some(provision.id.to_string()),
         _ => None,
     }
+}
+
+/// Whether the last request has a line that names a provider's user or group.
+fn repeats_provider(consequences: &Consequences) -> bool {
+    let Some(TrailInput::Event(event)) = consequences.news.last() else { return false };
+    let EventKind::Write(request, _) = &event.kind else { return false };
+    Request::decode(request).is_ok_and(|it| it.changes.iter().any(|it| Naming::of(it).is_some()))
 }
 
 fn is_partial(reply: &[u8]) -> bool {

@@ -177,3 +177,16 @@ fn a_providers_staged_request_that_was_refused_at_its_commit_stays_refused() {
         assert!(!node.state.directory.has_user("anna"));
     }
 }
+
+#[test]
+fn a_rename_that_root_has_repeated_during_a_hold_is_not_taken_for_judged() {
+    let mut leader = Leader::new();
+    leader.state.mode.held = true;
+    let mut logger = Logger::after(leader);
+    let (mistake, _) = logger.send(&write([on_ward("grant", "ana")]), 0);
+    logger.send(&write([on_ward("grant", "bo")]), 0);
+    let naming = json!({"op": "leave", "subject": "anna", "group": "scim/left-out/user-0-1"});
+    let changes = [on_ward("grant", "anna"), of("revoke_all", "ana"), naming];
+    let (rename, _) = logger.send(&write(changes), 0);
+    assert_eq!(logger.undo(mistake).1, [(rename, Mishap::NotJudged)]);
+}
