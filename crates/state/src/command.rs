@@ -14,6 +14,7 @@ use crate::FoundingKind;
 pub use crate::first_edition::Cost;
 use crate::provision::Answer;
 use crate::second_edition::SecondSearch;
+use crate::shortfalls::RanOut;
 use crate::stage::{Search, StageCommand};
 
 /// The most fuel that an entry gets: 2,000 changes, or a few milliseconds of searching. A change
@@ -80,6 +81,8 @@ pub enum Command {
         /// Which it does.
         stint: Stint,
     },
+    /// Has these writes forgotten, and says for a skip that they had run out of fuel (S1).
+    Forget(RanOut),
 }
 
 /// A reading of the log's clock from no later than the first attempt under a request's idempotency key.
@@ -153,6 +156,7 @@ impl Command {
             | Self::Searched(_)
             | Self::SearchedInSecond(_)
             | Self::Declined(_)
+            | Self::Forget(_)
             | Self::Holds { .. }
             | Self::Stage(_) => None,
         }

@@ -183,6 +183,7 @@ impl State {
             | Command::Found(..)
             | Command::Upgrade(_)
             | Command::Declined(_)
+            | Command::Forget(_)
             | Command::Holds { .. }
             | Command::Stamp(_) => {
                 self.keep_house(position, decoded, consequences);
@@ -190,18 +191,9 @@ impl State {
             }
         };
         if let Some(outcome) = audited(&outcome) {
-            consequences.news.push(
-                Event {
-                    position,
-                    unix_ms,
-                    doubt_ms: at.doubt_ms(),
-                    in_force,
-                    outcome,
-                    kind,
-                    api_token,
-                }
-                .into(),
-            );
+            let doubt_ms = at.doubt_ms();
+            let event = Event { position, unix_ms, doubt_ms, in_force, outcome, kind, api_token };
+            consequences.news.push(event.into());
         }
         postcard::to_stdvec(&outcome).map(Bytes::from).map_err(io::Error::other)
     }
@@ -232,6 +224,7 @@ impl State {
             Command::Holds { server, agent, stint } => {
                 self.on_record.note(position, server, agent, stint)
             }
+            Command::Forget(ran_out) => self.forget_shortfalls(&ran_out),
             Command::Declined(_) => {}
             _ => unreachable!("{command:?} has work of its own"),
         }

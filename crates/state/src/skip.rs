@@ -26,7 +26,8 @@ impl State {
         let entry = entry.unwrap_or_default();
         // Or a retry that had changed nothing would now apply, after whatever came in between.
         if let Ok((Command::Fueled(fuel), command)) = Command::decode(&entry) {
-            Attempt::of(fuel, command).inspect(|&it| self.shortfalls.note(it));
+            Attempt::of(fuel, command)
+                .inspect(|&it| self.shortfalls.note(it, self.ledger.edition()));
         }
         let in_force = match Command::decode(&entry) {
             Ok((Command::Stage(command), rest)) if self.only_carries(position, &command) => {

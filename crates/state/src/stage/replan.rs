@@ -22,7 +22,7 @@ use super::{Judgement, StageCommand, Step, Verdict};
 use crate::command::{Command, Provision, Write};
 use crate::execute::unreadable;
 use crate::provision::{Answer, encode_answer};
-use crate::shortfalls::Attempt;
+use crate::shortfalls::{Attempt, RanOut};
 use crate::{At, Consequences, State};
 
 /// What the entries after an attempt show to have become of it.
@@ -75,6 +75,8 @@ struct Attempts {
     /// The attempts of each write that none with [more fuel](crate::shortfalls) has followed yet, and
     /// their own fuel.
     fueled: HashMap<Effort, Vec<(Position, u32)>>,
+    /// Those writes, by the digests under which the state remembers them.
+    digests: HashMap<u64, Effort>,
     open_stage: Option<u64>,
     /// Its stage, and its number there.
     first_step: Option<(u64, u32)>,
@@ -98,6 +100,16 @@ impl Attempts {
         let earlier = self.fueled.get_mut(request).into_iter();
         let with_less = earlier.flat_map(|all| all.extract_if(.., |it| it.1 < fuel));
         self.hindsight.undecided.extend(with_less.map(|it| it.0));
+    }
+
+    /// The leader lists writes that have run out, although no attempt with more fuel has followed.
+    fn believe(&mut self, RanOut { as_of, writes }: &RanOut) {
+        for (digest, fuel) in writes {
+            let all = self.digests.get(digest).and_then(|it| self.fueled.get_mut(it)).into_iter();
+            let listed =
+                all.flat_map(|all| all.extract_if(.., |it| it.0 <= *as_of && it.1 <= *fuel));
+            self.hindsight.undecided.extend(listed.map(|it| it.0));
+        }
     }
 
     /// The entry at `position` works on `request`. An earlier attempt that had run out keeps its fuel.
@@ -136,13 +148,15 @@ impl Attempts {
         match command {
             Command::Fueled(fuel) => {
                 self.work_on(request_in(rest), position, fuel);
-                match request_in(rest) {
-                    Some(write) if Attempt::of(fuel, rest).is_some() => {
+                match (request_in(rest), Attempt::of(fuel, rest)) {
+                    (Some(write), Some(it)) => {
+                        self.digests.insert(it.digest(), write.clone());
                         self.fueled.entry(write).or_default().push((position, fuel));
                     }
-                    other => attempt = other.map(|it| (it, 0)),
+                    (other, _) => attempt = other.map(|it| (it, 0)),
                 }
             }
+            Command::Forget(ran_out) => self.believe(&ran_out),
             Command::Write { .. } | Command::Provision(_) | Command::Act(..) => {
                 self.work_on(request_in(entry), position, u32::MAX);
             }

@@ -188,3 +188,25 @@ async fn a_sender_hears_of_a_refusal_only_once_the_log_has_it() {
     }
     cluster.stop().await;
 }
+
+#[tokio::test]
+async fn the_leader_lists_the_writes_that_have_run_out_once_they_are_many() {
+    const ENOUGH: usize = 32_768;
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let before = node.reader.catch_up().await.unwrap();
+    let attempts = Vec::from_iter((0..=ENOUGH).map(|nth| {
+        let request = json!({"id": nth.to_string(), "changes": [join("ana", "staff")]});
+        let request: WriteRequest = serde_json::from_value(request).unwrap();
+        let write = inforce_state::command::write(&Actor::root(), &request, Default::default());
+        inforce_state::command::fueled(0, &write)
+    }));
+    for batch in attempts.chunks(1_000) {
+        let proposals = batch.iter().map(|it| node.log().propose(it.clone()));
+        futures_util::future::try_join_all(proposals).await.unwrap();
+    }
+    eventually(async || node.reader.state.lock().shortfalls_to_forget().is_none()).await;
+    let lists = node.commands_after(before).into_iter();
+    assert!(lists.filter(|it| matches!(it.1, Command::Forget(_))).count() >= ENOUGH / 1_024);
+    cluster.stop().await;
+}

@@ -249,6 +249,7 @@ fn stays_at_its_retry_amid(others: impl Fn(&mut Logger, &Bytes)) {
         let other = write([on_ward("grant", "locum")]);
         assert!(logger.log(command::fueled(0, &other)).is_empty());
         others(&mut logger, &other);
+        logger.leader.state.shortfalls_to_forget().map(|it| logger.log(it));
     }
     logger.log(write([nurses_may(1), on_ward("grant", "ana")]));
     if logger.log(request.clone()).is_empty() {
@@ -264,9 +265,24 @@ fn a_request_stays_at_its_retry_however_many_others_run_out_and_then_apply() {
 }
 
 #[test]
-#[should_panic(expected = "the revocation has moved")]
-fn known_issue_a_request_moves_if_very_many_others_run_out_and_never_apply() {
+fn a_request_stays_at_its_retry_however_many_others_run_out_and_never_apply() {
     stays_at_its_retry_amid(|_, _| {});
+}
+
+#[test]
+fn a_write_that_has_run_out_is_forgotten_only_once_an_entry_lists_it() {
+    let mut leader = Leader::new();
+    let requests = Vec::from_iter((0..3 * crate::shortfalls::KEPT).map(|_| write(grants(0..1))));
+    let remembered = |leader: &Leader| {
+        let attempts = requests.iter().flat_map(|it| crate::shortfalls::Attempt::of(0, it));
+        attempts.filter(|&it| leader.state.shortfalls.rule_out(it)).count()
+    };
+    requests.iter().for_each(|it| assert!(leader.log(&command::fueled(0, it)).is_empty()));
+    assert_eq!(remembered(&leader), requests.len());
+    while let Some(entry) = leader.state.shortfalls_to_forget() {
+        leader.log(&entry);
+    }
+    assert_eq!(remembered(&leader), requests.len() - crate::shortfalls::KEPT);
 }
 
 #[test]
