@@ -13,7 +13,7 @@ State: mended.
 
 A wrong guess: that the tests' build was to blame. With the ledger, the index and the model at `opt-level = 2`, the times hardly changed.
 
-**The test changed too.** A thread's CPU time for one receipt varied by a factor of 2 between runs on a busy machine, and others than these two took up to 91% of their budgets there. The budget is the same, but the shortest of up to 5 timings of a receipt now counts, and each of the fuzzer's tests gets 2 cores. Entries are still timed once.
+**The test changed too.** A thread's CPU time for one receipt varied by a factor of 2 between runs on a busy machine, and others than these two took up to 91% of their budgets there. The budget is the same, but the shortest of up to 5 timings of a receipt now counts, and each of the fuzzer's tests gets 2 cores. That was a rerun until it passes, and was taken back once [the guesses at typos](../proved-verdicts.md) had gone.
 
 **Test.** The ledger's `repeated_removals_are_verified_beside_many_tuples_that_await_a_sweep`. Only the fuzzer's budget covers the long names.
 

@@ -29,10 +29,6 @@ const SLOWDOWN: u32 = if cfg!(debug_assertions) { 3 } else { 1 };
 /// A receipt does not hold the log. Its searches may cost as much as this many more changes.
 const RECEIPT_ITEMS: usize = 20_000;
 
-/// A receipt does the same work each time, and a busy machine only adds to a thread's CPU time. So
-/// the shortest of this many timings counts.
-const RECEIPT_TIMINGS: usize = 5;
-
 /// What a request carries and removes.
 #[derive(Clone, Copy, Debug, Default)]
 struct Size {
@@ -79,19 +75,12 @@ impl Runner {
         let entry = Entry::Write(actor, request).encode();
         let changes = Request::new(request, &actor.name).changes;
         let size = Size { bytes: entry.len(), items: request.weight() + RECEIPT_ITEMS, removed: 0 };
-        let mut time = Duration::MAX;
-        let mut memory = 0;
-        for _ in 0..RECEIPT_TIMINGS {
-            let baseline = self.node.ledger().baseline(&changes);
-            let started = thread_time();
-            let receipt =
-                allocation_counter::measure(|| drop(baseline.receipt(&changes, self.node.now_ms)));
-            time = time.min(thread_time() - started);
-            memory = memory.max(receipt.bytes_max as usize);
-            if time <= size.most_time() {
-                break;
-            }
-        }
+        let baseline = self.node.ledger().baseline(&changes);
+        let started = thread_time();
+        let receipt =
+            allocation_counter::measure(|| drop(baseline.receipt(&changes, self.node.now_ms)));
+        let time = thread_time() - started;
+        let memory = receipt.bytes_max as usize;
         size.judge(&format!("the receipt of {what}"), time, memory);
         self.run(what, &entry, request.weight(), false)
     }
