@@ -2,7 +2,7 @@
 
 **Decision.** A request is `verified` if its removals hit what they name and leave no access, and only a change that says so lets anybody in. The safeguard `lifts_lockout` is on by default.
 
-**Status: stands.** It extends [verdicts](verdicts.md) and [safeguards](safeguards.md).
+**Status: partly replaced.** It extends [verdicts](verdicts.md) and [safeguards](safeguards.md). [Proved verdicts](proved-verdicts.md) replaced the search for who got in, and the guesses at typos.
 
 ## The problem
 

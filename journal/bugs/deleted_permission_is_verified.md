@@ -18,5 +18,4 @@ State: mended.
 
 **Cost.** Lifting a block whose relation has another name is `unverified` if somebody gets in. With `--lift-lockout` the command still exits with 0.
 
-**What remains.** A permission that has one of the five names is still taken for a block, and its deletion is `verified`, with the gain in `now_allowed`. The test is the ledger's `known_issue_deleting_a_permission_that_is_named_like_a_block_is_verified`.
-No search can mend that. The two cases differ only in what the application makes of the relation, so the nodes see the same model, tuples and request, and must give both one verdict. Release 0.2 promises `verified` for the unblocking, with no option given.
+**Later.** A permission that had one of the five names was still taken for a block. No search could mend that, since the nodes see the same model, tuples and request. So [no name decides any more](../proved-verdicts.md), and every unblocking needs the waiver. The test is the ledger's `deleting_a_permission_that_is_named_like_a_block_is_unverified`.

@@ -14,6 +14,4 @@ Judging each such `join` as a block was not built: joining a blocked group would
 
 **Cost.** Where a model has two exclusions in a row, a `join` that leads through both is `unverified` if a row, a condition or the budget leaves its effect in doubt.
 
-**What remains.** A `join` by a caller without `read` is always `verified`, since that verdict may not depend on the state. Making it `unverified` would fail every such script that works with 0.2.
-A tuple with a condition counts as a grant, even if it replaces one without. So it answers for the sessions that it is seen to end, and not for those of an unheard server.
-The tests are the ledger's `known_issue_a_join_that_lifts_a_block_is_verified_without_a_receipt` and `known_issue_a_new_condition_puts_no_session_at_stake`.
+**Later.** A `join` by a caller without `read` was still always `verified`, and a tuple with a new condition counted as a grant. [One classification](../proved-verdicts.md) mended both, and a proof replaced the search. The tests are the cluster's `without_a_receipt_a_join_needs_the_waiver_once_a_bound_model_subtracts_twice` and the ledger's `a_new_condition_puts_sessions_at_stake`.

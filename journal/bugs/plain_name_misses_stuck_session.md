@@ -10,4 +10,4 @@ State: mended.
 
 **Test.** The cluster's `a_repeat_counts_the_stuck_session_although_it_does_not_spell_its_subject`.
 
-**Cost.** While any session is stuck, each removal from such a name is `unverified`.
+**Cost.** While any session is stuck, each removal from such a name was `unverified`, until [both spellings were counted](session_is_sought_under_one_name.md) in its place.

@@ -13,4 +13,4 @@ State: mended.
 **Cost.** Such a change is unchecked if she has over 8 other spellings.
 
 **Review.** A second tester of clients got `verified` for a deletion that let in only a spelling that no fact mentions. It had what `user:*` gives, while her stored spelling had another way in all along. So where a stored spelling was allowed before, the search now asks about an unmentioned one too.
-The tests are the ledger's `letting_in_only_a_spelling_that_no_fact_mentions_is_unverified`, and the oracle's `is_gained_in_capitals`.
+The tests are the ledger's `letting_in_only_a_spelling_that_no_fact_mentions_is_unverified`, and the oracle's `is_gained_in_capitals`. [A proof](../proved-verdicts.md) has since replaced that search.

@@ -1,12 +1,16 @@
 //! Remembers the names of facts that have gone, so that a receipt can tell a repeat from a mistake.
 //!
 //! A name ends with its last fact. Only hashes are kept, and nothing but receipts reads them.
+//! A user's rename is one more hash, whose halves stand for her new name and her old. So all her old
+//! names lie side by side, and lead on to the ones before.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 
 use foldhash::HashSet;
 use inforce_api::{ADOPTABLE, DEACTIVATED};
 use inforce_index::{Edge, Id, Relation, Space};
+use inforce_protocol::SubjectHash;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::reads::from_user;
@@ -27,8 +31,10 @@ pub(crate) enum Past<'a> {
     HolderIn(&'a str),
     /// A tuple of that store mentioned it otherwise.
     InStore(&'a str),
-    /// The provider has renamed or deleted a group, whose folded name this was.
+    /// The provider has renamed or deleted a group, whose folded name this was, or a user who is no person.
     GivenUp,
+    /// It is no person's, and held something when it was deactivated. A name that is given up holds nothing.
+    KeptWhenDeactivated,
 }
 
 impl Past<'_> {
@@ -39,6 +45,7 @@ impl Past<'_> {
             Self::HolderIn(id) => !xxh3_64(id.as_bytes()),
             Self::InStore(id) => xxh3_64(id.as_bytes()),
             Self::GivenUp => u64::MAX - 1,
+            Self::KeptWhenDeactivated => u64::MAX - 2,
         };
         xxh3_64_with_seed(name, seed)
     }
@@ -71,12 +78,34 @@ impl FormerNames {
         self.has(Past::GivenUp, &name).then(|| Past::GivenUp.hash(name.as_bytes()))
     }
 
+    /// Whether `name` was deactivated by hand, and so is still its holder's.
+    pub(crate) fn is_kept(&self, name: &str) -> bool {
+        self.has(Past::KeptWhenDeactivated, name) && !self.has(Past::GivenUp, name)
+    }
+
+    /// The [short hashes](SubjectHash::short) of these folded `names`, and of all that their users have had.
+    pub(crate) fn with_old_names(&self, names: &[String]) -> BTreeSet<u32> {
+        let mut found = BTreeSet::from_iter(names.iter().map(|it| SubjectHash::of(it).short()));
+        let mut unvisited = Vec::from_iter(found.iter().copied());
+        while let Some(new) = unvisited.pop() {
+            let renames = self.0.iter().flat_map(|half| {
+                half.onward(rename(new, 0)).take_while(|it| it.0 <= rename(new, u32::MAX))
+            });
+            unvisited.extend(renames.map(|it| it.0 as u32).filter(|&old| found.insert(old)));
+        }
+        found
+    }
+
     fn add(&mut self, hashes: Vec<u64>) {
         if self.0[0].len() >= HALF {
             self.0[1] = std::mem::take(&mut self.0[0]);
         }
         insert(&mut self.0[0], hashes);
     }
+}
+
+fn rename(new: u32, old: u32) -> u64 {
+    (u64::from(new) << 32) | u64::from(old)
 }
 
 fn insert(half: &mut SortedMap<u64, ()>, mut hashes: Vec<u64>) {
@@ -105,6 +134,45 @@ impl Ledger {
         let hashes = names.into_iter().map(|it| Past::GivenUp.hash(fold_subject(it).as_bytes()));
         let hashes = Vec::from_iter(hashes);
         if self.edition >= Edition::Third && !hashes.is_empty() {
+            self.former.add(hashes);
+        }
+    }
+
+    /// Remembers that the provider's users have lost these names, each to a new one or by her deletion.
+    pub fn succeed<'a>(&mut self, names: impl Iterator<Item = (&'a str, Option<&'a str>)>) {
+        if self.edition < Edition::Fourth {
+            return;
+        }
+        let short = |name| SubjectHash::of(&fold_subject(name)).short();
+        let mut hashes = Vec::new();
+        for (old, new) in names {
+            hashes.extend(new.map(|new| rename(short(new), short(old))));
+            hashes.extend((!self.is_person(old)).then(|| Past::GivenUp.hash(old.as_bytes())));
+        }
+        if !hashes.is_empty() {
+            self.former.add(hashes);
+        }
+    }
+
+    /// Remembers whom `changes`, which have just applied, have deactivated and left their access.
+    pub(crate) fn remember_deactivations(&mut self, changes: &[Op<'_>]) {
+        let view = self.index.view();
+        let holds_anything = |subject| {
+            let first = |relation| view.edges(relation, subject).next();
+            // One of its groups is the lock.
+            first(Relation::Grants).is_some()
+                || view.edges(Relation::Groups, subject).nth(1).is_some()
+                || first(Relation::Objects).is_some_and(|it| !view.contains(it.tombstone()))
+        };
+        let kept = changes.iter().filter_map(|op| {
+            let Op::Join { subject, group: DEACTIVATED } = *op else { return None };
+            (self.edition >= Edition::Fourth
+                && !self.is_person(subject)
+                && holds_anything(view.id(Space::Subject, subject)?))
+            .then(|| Past::KeptWhenDeactivated.hash(subject.as_bytes()))
+        });
+        let hashes = Vec::from_iter(kept);
+        if !hashes.is_empty() {
             self.former.add(hashes);
         }
     }

@@ -302,7 +302,9 @@ impl Ledger {
         before(self);
         self.stores = stores;
         self.give_up(given_up_by(&request.changes));
-        Ok(Some((self.conclude(Ok(attempt)), self.publish(finished)?)))
+        let applied = (self.conclude(Ok(attempt)), self.publish(finished)?);
+        self.remember_deactivations(&request.changes);
+        Ok(Some(applied))
     }
 
     /// Applies the changes of an [opening](Self::opening), which has no idempotency key here.
@@ -433,6 +435,7 @@ impl Ledger {
             long_lists: self.long_lists.clone(),
             search_cache: self.search_cache.clone(),
             stores: self.stores.clone(),
+            former: self.former.clone(),
         }
     }
 

@@ -8,6 +8,7 @@ use inforce_index::{Edge, Expiry, Footprint, Halt, Id, Pinned, Relation, Space, 
 use inforce_protocol::Position;
 
 use crate::Ledger;
+use crate::former::FormerNames;
 use crate::queries::LongLists;
 use crate::reads::{name_of, prefetched};
 use crate::reverse::LaterPin;
@@ -23,6 +24,7 @@ pub struct Pin {
     pub(crate) search_cache: SearchCache,
     pub(crate) long_lists: LongLists,
     pub(crate) stores: Stores,
+    pub(crate) former: FormerNames,
 }
 
 /// A [`Pin`] whose reverse index another thread may still be bringing up to date.

@@ -27,6 +27,11 @@ impl SubjectHash {
     pub fn of(folded: &str) -> Self {
         Self(xxh3_64(folded.as_bytes()))
     }
+
+    /// Its upper half. Snapshots hold these, so the hash may never change.
+    pub fn short(self) -> u32 {
+        (self.0 >> 32) as u32
+    }
 }
 
 /// Some sessions on one server whose holds were revoked, and whose ends have not been confirmed.

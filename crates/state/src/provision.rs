@@ -164,6 +164,7 @@ impl State {
                 Some(_) => return Ok(encode_answer(&Err(Refusal::IdReused))),
                 None => return Ok(Bytes::new()),
             }
+            self.ledger.succeed(directory.successions_since(&self.directory));
             self.directory = directory.clone();
         } else {
             self.ledger.pass(position);

@@ -1,6 +1,7 @@
 //! Whose open sessions a request answers for, going by what it names and not by what it changed (L7).
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 
 use foldhash::HashSet;
 use inforce_api::TypedId;
@@ -39,6 +40,12 @@ impl Pin {
         people.sort_unstable();
         people.dedup();
         Some(people)
+    }
+
+    /// The [short hashes](inforce_protocol::SubjectHash::short) under which the sessions of these
+    /// [losers](Self::losers) may be known. One that began before a rename has its user's old name.
+    pub fn session_subjects(&self, losers: &[String]) -> BTreeSet<u32> {
+        self.former.with_old_names(losers)
     }
 
     fn aims<'a>(&self, changes: &[Op<'a>], unix_ms: u64) -> impl Iterator<Item = Whom<'a>> {

@@ -302,7 +302,9 @@ pub(super) fn may_be_given_up(view: View<'_>, former: &FormerNames, name: &str) 
             let mut ids = ids.chain(view.id(Space::Subject, &name));
             ids.any(|it| view.contains(Edge::link(Relation::Groups, it, lock)))
         };
-        former.giving_up(name.as_bytes()).is_some() || lock.is_some_and(is_deactivated)
+        let is_kept = || former.is_kept(&name) && !is_person(view, &name);
+        former.giving_up(name.as_bytes()).is_some()
+            || (lock.is_some_and(is_deactivated) && !is_kept())
     })
 }
 

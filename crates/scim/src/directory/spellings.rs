@@ -42,6 +42,18 @@ impl Directory {
         names
     }
 
+    /// The names that users had `before` and have lost, each with her new one unless she is deleted.
+    pub fn successions_since<'a>(
+        &'a self,
+        before: &'a Self,
+    ) -> impl Iterator<Item = (&'a str, Option<&'a str>)> {
+        self.users_unlike(before).filter_map(|id| {
+            let old = before.subject(id)?;
+            let new = self.subject(id);
+            (new != Some(old)).then(|| (old.as_str(), new.map(Name::as_str)))
+        })
+    }
+
     /// The names that groups had `before`, and have lost by a rename or a deletion.
     pub fn names_given_up<'a>(&'a self, before: &'a Self) -> impl Iterator<Item = &'a str> {
         before.all(Kind::Group).diff(self.all(Kind::Group)).filter_map(|item| match item {

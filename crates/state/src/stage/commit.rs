@@ -205,6 +205,7 @@ impl State {
         if let Some(staged) = staged.filter(|_| outcome == Outcome::Applied) {
             if matches!(judgement, Judgement::Provision { .. }) {
                 self.ledger.give_up(staged.names_given_up(&self.directory));
+                self.ledger.succeed(staged.successions_since(&self.directory));
             }
             std::mem::swap(&mut self.directory, staged);
         }

@@ -408,7 +408,10 @@ impl State {
             let applied = self
                 .ledger
                 .with_new_people(people, |it| it.apply(position, at.witnessed_ms(), &request));
-            directory.into_iter().for_each(|it| self.directory = it);
+            if let Some(directory) = directory {
+                self.ledger.succeed(directory.successions_since(&self.directory));
+                self.directory = directory;
+            }
             consequences.delta.merge(applied.map_err(io::Error::other)?.1);
         } else {
             self.ledger.pass(position);

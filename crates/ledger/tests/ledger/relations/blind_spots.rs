@@ -285,8 +285,7 @@ fn deleting_a_permission_that_is_named_like_a_block_is_unverified() {
 }
 
 #[test]
-#[should_panic(expected = "a sound removal is not verified")]
-fn known_issue_a_deactivation_by_hand_spoils_later_removals() {
+fn a_deactivation_by_hand_spoils_no_later_removal() {
     let mut node = clinic(&[], &["user:bo treats chart:1", "user:bo treats chart:2"]);
     assert!(is_verified(&mut node, change("delete_tuple", "user:bo treats chart:1")));
     node.send(json!([{"op": "join", "subject": "bo", "group": DEACTIVATED}])).unwrap();

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use inforce_api::HoldsReceipt;
 use inforce_protocol::node::Closed;
-use inforce_protocol::{HOLDS_END_WITHIN, Leftover, Position, SubjectHash};
+use inforce_protocol::{HOLDS_END_WITHIN, Leftover, Position};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
@@ -76,10 +76,12 @@ impl Api {
         let judge = move || {
             let pin = pinned.ok()?.pin;
             let changes = proposal.request().changes;
-            Some((pin.losers(&changes, unix_ms), pin.may_end_sessions(&changes, unix_ms)))
+            let people = pin.losers(&changes, unix_ms).map(|it| pin.session_subjects(&it));
+            Some((people, pin.may_end_sessions(&changes, unix_ms)))
         };
         let judged = spawn_blocking(judge).await.ok().flatten();
-        let (people, are_at_stake) = judged.unwrap_or(((!is_in_doubt).then(Vec::new), is_in_doubt));
+        let (people, are_at_stake) =
+            judged.unwrap_or(((!is_in_doubt).then(BTreeSet::new), is_in_doubt));
         let missing = if are_at_stake { closed.missing } else { 0 };
         Sessions { holds: receipt(closed, sessions_of(people, &leftovers), missing), are_at_stake }
     }
@@ -98,12 +100,11 @@ fn receipt(closed: Closed, revoked_earlier: u32, missing: u32) -> HoldsReceipt {
 }
 
 /// How many of the `leftovers` may be those of these `people`, or else of anybody.
-fn sessions_of(people: Option<Vec<String>>, leftovers: &[Leftover]) -> u32 {
-    let people = people.map(|all| BTreeSet::from_iter(all.iter().map(|it| SubjectHash::of(it))));
+fn sessions_of(people: Option<BTreeSet<u32>>, leftovers: &[Leftover]) -> u32 {
     let is_theirs = |leftover: &&Leftover| match (&people, leftover.subject) {
         (None, _) => true,
         (Some(people), None) => !people.is_empty(),
-        (Some(people), Some(subject)) => people.contains(&subject),
+        (Some(people), Some(subject)) => people.contains(&subject.short()),
     };
     leftovers.iter().filter(is_theirs).fold(0, |sum, it| sum.saturating_add(it.sessions))
 }

@@ -170,13 +170,13 @@ fn a_deactivated_user_and_an_empty_group_are_somebody_in_a_request_of_any_size()
 
 #[test]
 fn a_stale_manager_is_no_member_of_an_old_name() {
-    let [store, mut model, ..] = charts();
+    let [store, mut model, _, open] = charts();
     let groups = &mut model["definition"]["type_definitions"][1];
     groups["relations"]["manager"] = json!({"this": {}});
     groups["metadata"]["relations"]["manager"] =
         json!({"directly_related_user_types": [{"type": "user"}]});
     let mut node = Node::new();
-    [store, model].into_iter().for_each(|it| node.given([it]));
+    [store, model, open].into_iter().for_each(|it| node.given([it]));
     let agency = group("agency", &node.hire(json!({"userName": "ana"})));
     assert!(node.provision(&agency));
     assert!(node.provision(&revision_of_group(&agency, json!({"displayName": "firm"}))));
@@ -202,4 +202,30 @@ fn whoever_joins_in_the_request_that_renames_a_group_is_blocked_under_each_old_n
     }
     let reads = ["0", "1", "2", "3"].map(|it| reads_row_that_blocks(&node, "user:bo", it));
     assert_eq!(reads, [false, false, false, true]);
+}
+
+#[test]
+fn a_removal_answers_for_the_sessions_under_each_name_that_its_user_has_had() {
+    let mut node = Node::with_charts();
+    let [ana, bo] = ["Ana.Mora", "bo"].map(|it| node.hire(json!({"userName": it})));
+    for (user, name) in [(&ana, "ana.diaz"), (&bo, "bob"), (&ana, "ana.ruiz")] {
+        assert!(node.provision(&revision(user, json!({"userName": name}))));
+    }
+    let hash = |name| inforce_protocol::SubjectHash::of(name).short();
+    assert_eq!(
+        node.state.ledger.pin().session_subjects(&["ana.ruiz".to_owned()]),
+        ["ana.mora", "ana.diaz", "ana.ruiz"].map(hash).into()
+    );
+}
+
+#[test]
+fn a_name_that_was_deactivated_by_hand_is_given_up_once_a_provider_has_renamed_its_user() {
+    let mut node = Node::with_charts();
+    let lock = json!({"op": "join", "subject": "rosa", "group": inforce_api::DEACTIVATED});
+    node.given([on_ward("grant", "rosa"), lock]);
+    assert!(node.is_verified(on_ward("revoke", "rosa")));
+    let rosa = node.hire(json!({"userName": "rosa", "active": false}));
+    assert!(node.provision(&revision(&rosa, json!({"userName": "berg"}))));
+    node.given([on_ward("grant", "rosa")]);
+    assert_eq!(node.receipt([on_ward("revoke", "rosa")]).reached_nobody, [0]);
 }
