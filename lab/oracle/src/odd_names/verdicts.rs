@@ -37,9 +37,7 @@ pub(super) fn judge(
         Change::DeleteTuple { .. } | Change::Leave { .. } => None,
         _ => return Ok(()),
     };
-    let is_lifted =
-        matches!(change, Change::DeleteTuple { relation, .. } if **relation == *"blocked");
-    let mut gained = after.0.difference(&before.0).filter(|_| !is_lifted);
+    let mut gained = after.0.difference(&before.0);
     let harm = remaining.or_else(|| gained.find(is_reading));
     let is_verified = receipt.verdict() == WriteVerdict::Verified;
     ensure!(!is_verified || harm.is_none(), "it is verified, and {harm:?} is allowed");
