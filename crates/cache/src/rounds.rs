@@ -98,6 +98,11 @@ impl Rounds {
         watch.take_break(now).then(|| replica.rename(now, new_incarnation()))
     }
 
+    /// When [`watch_host`](Self::watch_host) is due, if nothing else wakes the cache.
+    pub(crate) fn next_wake(&self) -> Option<Moment> {
+        self.host.as_ref()?.1.next_reading()
+    }
+
     /// Call it before each of the replica's ticks.
     pub(crate) fn begin_if_due(&mut self, gate: &Gate, replica: &mut Replica) {
         let now = boottime();

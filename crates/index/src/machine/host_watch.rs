@@ -8,6 +8,10 @@
 //! A longer pause, a clock that goes back or cannot be read, and a new marker are each a *break*. The
 //! machine may have been moved or reverted, so nothing is published until the cache has given up its
 //! leases.
+//!
+//! A hypervisor may also move the guest's clock forward as it reverts it, which leaves the lead as it
+//! was. Without markers, the only trace is then that the cache has read no clock since the snapshot. So
+//! such a cache reads them often, an old reading is of no use to a check, and a long gap is a break too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,6 +32,13 @@ const GRAIN: Duration = Duration::from_millis(100);
 /// Expiries are timed on the guest's clock alone (C8), so it may not have lost more than this.
 const MOST_LOST: Duration = Duration::from_millis(10);
 
+/// A longer gap between two readings without markers may hide a revert. A stall of that length costs a
+/// break, so it is well above the 100 ms for which a container's quota can hold a process up.
+const LONGEST_GAP: Duration = Duration::from_millis(200);
+
+/// How often a cache without markers reads the clocks, at least.
+const READ_EVERY: Duration = Duration::from_millis(50);
+
 /// What a check needs to make use of the host's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HostAnchor {
@@ -46,7 +57,9 @@ impl HostAnchor {
         let is_same_clock =
             host.unix_ns >= self.latest_ns && (self.marker == 0 || host.marker == self.marker);
         let corrected = Moment(host.unix_ns.checked_sub(self.lead_ns)?);
-        (is_same_clock && corrected.since(now) <= MOST_LOST).then_some(corrected)
+        let age = Duration::from_nanos(host.unix_ns.saturating_sub(self.latest_ns));
+        let is_watched = self.marker != 0 || age <= LONGEST_GAP;
+        (is_same_clock && is_watched && corrected.since(now) <= MOST_LOST).then_some(corrected)
     }
 }
 
@@ -57,6 +70,8 @@ pub struct HostWatch {
     spells: VecDeque<Spell>,
     /// The last reading and its lead, unless it failed.
     last: Option<(HostReading, u64)>,
+    /// When that was, by the guest's clock.
+    read_at: Moment,
     has_broken: bool,
     /// The cache acts on no further break before this, so that an erratic clock costs it little.
     rests_until: Moment,
@@ -81,7 +96,9 @@ impl HostWatch {
             let lost = Duration::from_nanos(lead_ns.saturating_sub(last_lead_ns));
             self.has_broken |=
                 lost > MOST_LOST || host.unix_ns < last.unix_ns || host.marker != last.marker;
+            self.has_broken |= host.marker == 0 && now.since(self.read_at) > LONGEST_GAP;
         }
+        self.read_at = now;
         match self.spells.back_mut().filter(|spell| now < spell.since + GRAIN) {
             Some(spell) => spell.lowest_lead_ns = spell.lowest_lead_ns.min(lead_ns),
             None => self.spells.push_back(Spell { since: now, lowest_lead_ns: lead_ns }),
@@ -92,6 +109,11 @@ impl HostWatch {
         let lead_ns = self.spells.iter().map(|spell| spell.lowest_lead_ns).min()?;
         let anchor = HostAnchor { lead_ns, latest_ns: host.unix_ns, marker: host.marker };
         (!self.has_broken).then_some(anchor)
+    }
+
+    /// When the cache must next [`observe`](Self::observe), even if it has nothing to send.
+    pub fn next_reading(&self) -> Option<Moment> {
+        self.last.filter(|(last, _)| last.marker == 0).map(|_| self.read_at + READ_EVERY)
     }
 
     /// Whether there has been a break. If so, the cache must drop its leases and take a new name

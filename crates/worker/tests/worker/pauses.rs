@@ -242,6 +242,19 @@ fn a_pause_may_have_come_while_the_hosts_clock_could_not_be_read() {
 }
 
 #[test]
+fn a_revert_that_moves_the_guests_clock_forward_shows_as_a_gap_in_the_agents_readings() {
+    for (marker, gap, is_doubted) in [(0, 100, false), (0, 300, true), (7, 300, false)] {
+        let mut watch = HostWatch::default();
+        let anchor = watch.observe(Moment::ZERO, Some(HostReading { marker, ..NOON })).unwrap();
+        let now = Moment::ZERO + gap * MS;
+        let host = HostReading { marker, ..after(gap * MS) };
+        assert_eq!(anchor.correct(now, host).is_none(), is_doubted, "a check, {marker} {gap}");
+        assert_eq!(watch.observe(now, Some(host)).is_none(), is_doubted, "{marker} {gap}");
+        assert_eq!(watch.take_break(now), is_doubted, "{marker} {gap}");
+    }
+}
+
+#[test]
 fn pauses_that_are_each_too_short_for_a_break_add_up() {
     let (path, _directory) = temp_path();
     let mut guest = HostedGuest::at(&path);

@@ -37,7 +37,7 @@ impl Hypervisor {
 
 /// A server's memory and disk at one time.
 pub(crate) struct Image<M: Model> {
-    taken: Time,
+    pub(crate) taken: Time,
     server: Server<M>,
     regions: Vec<Region>,
 }
@@ -91,7 +91,8 @@ impl<M: Model> Server<M> {
 
     /// Goes on from `image` at the time `resumes`, with the same incarnation and request numbers.
     /// Whatever is on its way to the server still arrives, as if its connections had survived a while.
-    pub(crate) fn revert(&mut self, env: &mut Env, image: &Image<M>, resumes: Time) {
+    /// With no such time it goes on at once, and its clock is moved forward by the image's age.
+    pub(crate) fn revert(&mut self, env: &mut Env, image: &Image<M>, resumes: Option<Time>) {
         let run_id = RunId(self.host.run_id.0 + 1);
         let hypervisor = self.host.hypervisor;
         *self = image.server.clone();
@@ -99,7 +100,10 @@ impl<M: Model> Server<M> {
         host.run_id = run_id;
         host.was_reverted = true;
         host.hypervisor = hypervisor;
-        host.freeze(image.taken, resumes);
+        match resumes {
+            Some(resumes) => host.freeze(image.taken, resumes),
+            None => host.hypervisor.marker += u64::from(hypervisor.marker != 0),
+        }
         host.regions.iter().zip(&image.regions).for_each(|(region, copy)| region.revert(copy));
         match &mut self.cache {
             Cache::Down => host.start_after(env, Duration::ZERO),

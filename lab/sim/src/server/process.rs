@@ -212,7 +212,8 @@ impl<I: Index> Process<I> {
     }
 
     fn next_tick(&self, env: &Env, host: &Host) -> Time {
-        host.clock.reaches(self.replica.next_tick()).max(env.now + ms(1) / 10)
+        let wake = self.rounds.next_wake().into_iter().fold(self.replica.next_tick(), Moment::min);
+        host.clock.reaches(wake).max(env.now + ms(1) / 10)
     }
 
     fn set_round_timer(&mut self, env: &mut Env, host: &Host) {

@@ -39,6 +39,11 @@ impl Rounds {
         self.watch.take_break(now)
     }
 
+    /// When the host's clock is to be read again, if nothing else wakes the cache.
+    pub(super) fn next_wake(&self) -> Option<Moment> {
+        self.watch.next_reading()
+    }
+
     /// Call it after each event, and before the replica's effects are carried out.
     pub(super) fn advance(
         &mut self,

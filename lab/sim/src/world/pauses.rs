@@ -24,6 +24,9 @@ use crate::tally::Count;
 /// The host's clock cannot show a much quicker one. Without a clock, a revert may take no time at all.
 const QUICKEST_REVERT: Duration = ms(100);
 
+/// Nor can the gap in a cache's readings, if the guest's clock is moved forward.
+const QUICKEST_TIMELESS_REVERT: Duration = ms(300);
+
 #[derive(Clone, Copy, Debug, VariantArray)]
 enum Interruption {
     FreezeServer,
@@ -192,7 +195,9 @@ impl<M: Model> World<M> {
         self.env.note(format_args!("    {guest} is put back to its image"));
         let is_timed = self.servers[guest.0].host.trust == ClockTrust::Host;
         let resumes = self.env.now + if is_timed { takes.max(QUICKEST_REVERT) } else { takes };
-        self.servers[guest.0].revert(&mut self.env, image, resumes);
+        let is_old = self.env.now - image.taken >= QUICKEST_TIMELESS_REVERT;
+        let moves_clock = is_timed && is_old && self.env.dice.chance(0.5);
+        self.servers[guest.0].revert(&mut self.env, image, (!moves_clock).then_some(resumes));
     }
 
     fn hold_replies(&mut self, guest: ServerId, lanes: &[Lane], span: Duration) {
