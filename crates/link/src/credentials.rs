@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::dates::ClusterTime;
 use self::files::Loaded;
-pub use self::files::{CA_FILE, CERT_FILE, CRL_FILE, CredentialsError, KEY_FILE};
+pub use self::files::{CA_FILE, CERT_FILE, CRL_FILE, CredentialsError, KEY_FILE, read_revoked};
 use self::peers::{Peer, Peers};
 use self::proof::{Proven, Spent};
 pub use self::signature::{BadSignature, Signature, Signers};

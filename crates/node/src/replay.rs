@@ -13,7 +13,7 @@ use std::sync::Arc;
 use inforce_api::{Administration, AuditEntry, AuditOutcome, Change, Name};
 use inforce_audit::{Event, EventKind, InForceStamp, SharedTrail, TrailWriter};
 use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
-use inforce_protocol::{FoundingRecord, LogPrefix, NodeAddress, Origin, Position};
+use inforce_protocol::{CertificateId, FoundingRecord, LogPrefix, NodeAddress, Origin, Position};
 use inforce_rights::{Act, Actor};
 use inforce_state::command::Command;
 use inforce_state::{Consequences, FoundingKind, Mishap, Source, State, Undo};
@@ -51,6 +51,8 @@ pub struct Omission {
     /// The names that people have had and given up there.
     former_names: Vec<Name>,
     owed: Owed,
+    /// The certificates that were revoked by the last of them.
+    pub revoked: Vec<CertificateId>,
 }
 
 /// What has been noted of the entries that a restore leaves out.
@@ -191,6 +193,11 @@ impl Replay {
         self.state.pass_lost(last, self.term)
     }
 
+    /// See [`State::carry_revocations`].
+    pub fn carry_revocations(&mut self, later: &[CertificateId]) -> usize {
+        self.state.carry_revocations(later)
+    }
+
     /// See [`State::look_ahead`].
     pub fn look_ahead(&mut self, later: &[Committed]) {
         self.state.look_ahead(later);
@@ -228,7 +235,7 @@ impl Replay {
         }
         let mut former_names = directory.former_names();
         former_names.retain(|it| self.state.ledger.is_person(it));
-        Ok(Omission { directory, former_names, owed })
+        Ok(Omission { directory, former_names, owed, revoked: self.state.revoked_certificates })
     }
 
     /// Appends the entry that records the restore and begins the hold (H2), and makes the backup

@@ -81,6 +81,23 @@ impl State {
         Ok(())
     }
 
+    /// Revokes, in a state that is about to be restored, what has been revoked since. Returns how many
+    /// of `later` there is no room for.
+    pub fn carry_revocations(&mut self, later: &[CertificateId]) -> usize {
+        let mut revoked = BTreeSet::from_iter(self.revoked_certificates.iter().copied());
+        let mut left_out = 0;
+        for &id in later {
+            if revoked.len() < MAX_REVOKED {
+                revoked.insert(id);
+            } else if !revoked.contains(&id) {
+                left_out += 1;
+            }
+        }
+        self.revoked_certificates = revoked.into_iter().collect();
+        self.renew_membership();
+        left_out
+    }
+
     /// Whoever issued the actor's token is charged too, or an operator could get a new share by
     /// appointing another.
     fn charge_revocation(&mut self, actor: &Actor) -> Result<(), Refusal> {

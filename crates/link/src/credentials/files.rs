@@ -93,7 +93,8 @@ fn read_lists(path: &Path) -> Result<Vec<CertificateRevocationListDer<'static>>,
     if path.exists() { read_all(path) } else { Ok(Vec::new()) }
 }
 
-pub(super) fn read_revoked(path: &Path) -> Result<Vec<CertificateId>, CredentialsError> {
+/// The certificates that the revocation lists at `path` name. There are none if it is missing.
+pub fn read_revoked(path: &Path) -> Result<Vec<CertificateId>, CredentialsError> {
     revoked_by(&read_lists(path)?).map_err(blame(path))
 }
 
