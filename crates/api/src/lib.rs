@@ -82,8 +82,8 @@ pub use query::{
 };
 pub use receipt::{ChangesReply, Covered, Finding, Miss, Receipt, Unseen, WriteVerdict};
 pub use rights::{
-    Administrator, Administrators, MAX_SCOPES, RevokeCertificateRequest, RightsRequest, TokenReply,
-    TokenRequest,
+    Administrator, Administrators, EnrolledServers, MAX_SCOPES, RevokeCertificateRequest,
+    RightsRequest, TokenReply, TokenRequest,
 };
 pub use roster::{Drain, Progress};
 pub use server_scopes::{MAX_STORES_IN_SCOPE, ScopeRequest, ScopeSpec, ScopeStatus};

@@ -1,6 +1,6 @@
 //! Named administrators, their rights and their tokens.
 
-use inforce_protocol::Position;
+use inforce_protocol::{CacheName, Position};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -76,6 +76,13 @@ pub struct RevokeCertificateRequest {
     pub certificate: String,
     /// Kept in the audit trail.
     pub reason: Option<Reason>,
+}
+
+/// `GET /v1/servers`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EnrolledServers {
+    /// Those that have enrolled and have not been revoked by name, whether or not they run.
+    pub servers: Vec<CacheName>,
 }
 
 /// A new API token. It has no `Debug`, so that it cannot end up in a log.

@@ -129,7 +129,7 @@ impl Command {
             Self::Amend(args) => block_on(amend::run(args, output))?,
             Self::Release(args) => block_on(release::run(args, output))?,
             Self::StrikeOff(args) => block_on(strike_off::run(args, output))?,
-            Self::Cert(command) => cert::run(command, output)?,
+            Self::Cert(command) => return cert::run(command, output),
             Self::Node(args) => node::run(args, output)?,
             Self::Relay(args) => relay::run(args, output)?,
             Self::Agent(args) => block_on(agent::run(args, output))?,

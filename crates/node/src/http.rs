@@ -225,6 +225,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(break_glass::review_list, break_glass::break_glass))
         .routes(routes!(break_glass::review))
         .routes(routes!(certificates::revoke_certificate))
+        .routes(routes!(certificates::enrolled_servers))
         .routes(routes!(certificates::issue_tokens))
         .routes(routes!(service_accounts::issue_account_token))
         .routes(routes!(certificates::revoke_server))

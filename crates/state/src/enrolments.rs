@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use inforce_api::{Administration, unix_ms};
 use inforce_enrol::Token;
 use inforce_link::Identity;
-use inforce_protocol::Position;
+use inforce_protocol::{CacheName, Position};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -147,6 +147,12 @@ impl Enrolments {
         self.issuers.clear();
         let unused = self.servers.values().flat_map(|it| &it.unused);
         unused.for_each(|it| it.add_issuer_to(&mut self.issuers));
+    }
+
+    /// The servers that have enrolled a key, and have not been revoked by name since.
+    pub fn servers(&self) -> impl Iterator<Item = CacheName> {
+        let enrolled = self.servers.iter().filter(|(_, it)| !it.keys.is_empty());
+        enrolled.filter_map(|(name, _)| name.parse::<Identity>().ok()?.server())
     }
 
     /// When the unused token expires that was issued for `server` at that position, if there is one.

@@ -77,6 +77,8 @@ calls! {
     /// Revokes the certificate of a server, a node or an operator.
     revoke_certificate(request: RevokeCertificateRequest) =
         post "/v1/certificates/revocations" -> WriteReply;
+    /// The servers that have enrolled.
+    enrolled_servers() = get "/v1/servers" -> EnrolledServers;
     /// Makes an enrolment token for each of some servers.
     enrolment_tokens(request: EnrolmentRequest) = post "/v1/servers/tokens" -> EnrolmentTokens;
     /// Revokes every certificate and enrolment token of a server.

@@ -1,12 +1,14 @@
 //! `inforce cert`: issuing, renewing and revoking the certificates of every kind of member.
 
 pub(super) mod enrolment;
+mod hearing;
 mod revocation;
 mod scope;
 
 use std::fmt;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -81,6 +83,9 @@ pub(crate) enum Command {
     /// Given a cluster, this is an entry in its log, which every node and every cache acts on. It
     /// needs the right `operate`. Given --ca, the certificate goes on the authority's list, which
     /// works without a cluster and outlasts a restore.
+    ///
+    /// A member that is down or cut off accepts the certificate until it hears. The command waits 10 s
+    /// for such members, and then names them and exits with 3, unless --publish has given them the list.
     #[command(after_help = "Examples:
   inforce cert revoke tls/web-17/cert.pem --reason stolen --ca ca --cluster demo
   inforce cert revoke tls/node-3/cert.pem --ca ca --publish tls/node-1 tls/node-2")]
@@ -144,8 +149,8 @@ pub(super) struct Summary {
     pub(super) expires_at: Timestamp,
 }
 
-pub(crate) fn run(command: Command, output: Output) -> Result<()> {
-    match command {
+pub(crate) fn run(command: Command, output: Output) -> Result<ExitCode> {
+    let done = match command {
         Command::Init { ca } => {
             Authority::create(&ca)?;
             output.show(&json!({"ca": ca}), format!("made an authority in {}", ca.display()))
@@ -164,13 +169,14 @@ pub(crate) fn run(command: Command, output: Output) -> Result<()> {
             hosts.extend(old.may_hold().then(|| MAY_HOLD.to_owned()));
             issuer.issue(old.identity(), &hosts, tls, output)
         }),
-        Command::Revoke(args) => revocation::revoke(*args, output),
-        Command::RevokeRelay(args) => revocation::revoke_relay(*args, output),
+        Command::Revoke(args) => return block_on(revocation::revoke(*args, output)),
+        Command::RevokeRelay(args) => return block_on(revocation::revoke_relay(*args, output)),
         Command::List { ca } => revocation::list(&ca, output),
-        Command::Enrolment(command) => block_on(enrolment::run(*command, output)),
+        Command::Enrolment(command) => return block_on(enrolment::run(*command, output)),
         Command::Scope(args) => block_on(scope::run(*args, output)),
         Command::Show { tls } => show(&tls, output),
-    }
+    };
+    done.map(|()| ExitCode::SUCCESS)
 }
 
 fn identity(role: Role, name: &str, site: Option<SiteName>) -> Result<Identity> {

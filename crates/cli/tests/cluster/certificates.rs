@@ -190,8 +190,10 @@ async fn a_node_that_has_restarted_refuses_revoked_certificates_before_it_has_ap
     let nodes = cluster.nodes();
     nodes[2].kill();
     let stolen = [(&*nodes[2].tls, Purpose::Raft), (cluster.operator_tls(), Purpose::Operate)];
-    for (tls, _) in &stolen {
-        cluster.inforce("cert revoke").arg(tls.join("cert.pem")).run().await.ended(0, "in force");
+    // The dead node has not heard that the operator's is revoked.
+    for ((tls, _), code) in stolen.iter().zip([0, 3]) {
+        let revoked = cluster.inforce("cert revoke").arg(tls.join("cert.pem")).run().await;
+        revoked.ended(code, "in force");
     }
     nodes[..2].iter().for_each(|node| node.kill());
     nodes[0].start().unwrap();

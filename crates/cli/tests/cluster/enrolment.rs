@@ -27,12 +27,12 @@ use crate::harness::Answer::{Allow, Refused};
 use crate::harness::{Cluster, Ran, eventually, http, reader, reply};
 
 impl Cluster {
-    async fn make_tokens(&self, names: &str) {
+    pub(crate) async fn make_tokens(&self, names: &str) {
         self.inforce(&format!("cert tokens {names} --out tokens")).run().await.succeeded();
     }
 
     /// Enrols the directory `tls` with the token of `name`, or renews it, at one node.
-    async fn enrol(&self, name: &str, tls: &str, node: usize) -> Ran {
+    pub(crate) async fn enrol(&self, name: &str, tls: &str, node: usize) -> Ran {
         let token = format!("tokens/{name}.token");
         let node = &self.nodes()[node].address;
         let line = format!("cert enrol --tls {tls} --enrol-token-file {token} --node {node}");

@@ -123,7 +123,8 @@ async fn a_sites_servers_drop_what_a_revoked_relay_gave_them_even_if_they_were_o
     off.kill();
     relays[1].start().unwrap();
 
-    cluster.run_all(&[&format!("cert revoke-relay {} --ca ca", relays[0].name)]).await;
+    let revoke = format!("cert revoke-relay {} --ca ca", relays[0].name);
+    cluster.inforce(&revoke).run().await.ended(3, "accept it: server-3.cache.inforce\n");
     assert!(checkpoint.exists());
     // So that only the checkpoint can tell where its state came from.
     relays[0].kill();

@@ -1,82 +1,167 @@
-//! Where a revoked certificate still works, since no word of its revocation has come.
+//! Members that have had no word of a revocation: they are told, or `cert revoke` names them.
 
+use std::path::Path;
+
+use inforce_api::Timestamp;
 use inforce_faults::Wipe;
-use inforce_link::{Acceptor, Credentials, Purpose};
-use tokio::net::TcpListener;
-use tokio::time::timeout;
+use inforce_link::{LinkError, Purpose};
+use serde_json::{Value, json};
 
 use crate::backups::restore;
 use crate::certificates::dialer;
-use crate::harness::{Cluster, TIMEOUT, eventually};
+use crate::harness::{Cluster, eventually};
 
 /// Whether the node gives the holder of the directory `stolen` a link, once it answers at all.
-async fn admits_the_thief(cluster: &Cluster, node: usize) -> bool {
-    let thief = dialer(&cluster.dir().join("stolen"));
+async fn admits(cluster: &Cluster, node: usize, stolen: &Path, purpose: Purpose) -> bool {
+    let thief = dialer(&cluster.dir().join(stolen));
     let mut is_admitted = false;
     eventually("the node answers", async || {
-        let dialed = thief.dial(&cluster.nodes()[node].address, Purpose::Operate).await;
+        let dialed = thief.dial(&cluster.nodes()[node].address, purpose).await;
         is_admitted = dialed.is_ok();
-        is_admitted || matches!(dialed, Err(inforce_link::LinkError::Revoked))
+        is_admitted || matches!(dialed, Err(LinkError::Revoked))
     })
     .await;
     is_admitted
+}
+
+async fn admits_eve(cluster: &Cluster, node: usize) -> bool {
+    admits(cluster, node, Path::new("stolen"), Purpose::Operate).await
+}
+
+/// The members that the command `line` names as it exits with 3.
+async fn unheard(cluster: &Cluster, line: &str) -> Value {
+    let printed = cluster.inforce(&format!("{line} --json")).run().await.unverified();
+    serde_json::from_str::<Value>(&printed).unwrap()["unheard"].take()
 }
 
 const ISSUE: &str = "cert issue operator eve --ca ca --out stolen";
 const REVOKE: &str = "cert revoke stolen/cert.pem --ca ca";
 
 #[tokio::test]
-#[should_panic(expected = "the node admits a revoked certificate")]
-async fn known_issue_a_revoked_certificate_works_at_a_node_that_was_down() {
+async fn a_revocation_succeeds_only_once_a_node_that_was_down_refuses_the_certificate() {
     let cluster = Cluster::start(0).await;
     let nodes = cluster.nodes();
     nodes[2].kill();
-    cluster.run_all(&[ISSUE, REVOKE]).await;
-    nodes[..2].iter().for_each(|node| node.kill());
+    cluster.run_all(&[ISSUE]).await;
+    let (of_operator, of_server) = tokio::join!(
+        unheard(&cluster, REVOKE),
+        unheard(&cluster, "cert revoke-server web-1 --allow-unknown")
+    );
+    assert_eq!([of_operator, of_server], [(); 2].map(|()| json!(["node-3.node.inforce"])));
+
     nodes[2].start().unwrap();
-    assert!(!admits_the_thief(&cluster, 2).await, "the node admits a revoked certificate");
+    cluster.wait_for_node(2).await.unwrap();
+    cluster.run_all(&[REVOKE]).await;
+    nodes.iter().for_each(|node| node.kill());
+    nodes[2].start().unwrap();
+    assert!(!admits_eve(&cluster, 2).await, "the node admits a revoked certificate");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the node admits a revoked certificate")]
-async fn known_issue_a_revoked_certificate_works_after_the_restore_of_an_older_backup() {
-    let cluster = Cluster::start_with(|config| {
+async fn a_list_that_is_published_to_a_node_that_is_down_counts_as_word() {
+    let cluster = Cluster::start(0).await;
+    let nodes = cluster.nodes();
+    nodes[2].kill();
+    cluster.run_all(&[ISSUE]).await;
+    let revoked = cluster.inforce(&format!("{REVOKE} --publish tls/node-3")).run().await;
+    revoked.ended(0, "reaches their machines: node-3.node.inforce");
+    nodes[..2].iter().for_each(|node| node.kill());
+    nodes[2].start().unwrap();
+    assert!(!admits_eve(&cluster, 2).await, "the node admits a revoked certificate");
+}
+
+#[tokio::test]
+async fn a_revocation_that_goes_to_no_cluster_is_not_a_success() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = async |line| crate::harness::inforce(line).within(dir.path()).run().await;
+    run("cert init --ca ca").await.succeeded();
+    run(ISSUE).await.succeeded();
+    run(REVOKE).await.ended(3, "no cluster was told");
+    run("cert list --ca ca").await.ended(0, "revoked");
+}
+
+async fn one_site() -> Cluster {
+    Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.sites = 1;
+        config.servers = 2;
+    })
+    .await
+}
+
+#[tokio::test]
+async fn revoking_a_relay_names_each_server_that_no_other_relay_shows_to_have_heard() {
+    let cluster = one_site().await;
+    // No relay has ever listed these two.
+    cluster.run_all(&["cert issue cache issued --ca ca --out issued"]).await;
+    cluster.make_tokens("enrolled").await;
+    cluster.enrol("enrolled", "enrolled", 0).await.succeeded();
+    cluster.server(0).kill();
+    let revoke = format!("cert revoke-relay {} --ca ca", cluster.relays_of(0)[0].name);
+    let named = ["enrolled", "issued", "server-1"].map(|it| format!("{it}.cache.inforce"));
+    assert_eq!(unheard(&cluster, &revoke).await, json!(named));
+}
+
+#[tokio::test]
+async fn revoking_a_server_names_a_relay_that_could_still_give_it_the_state() {
+    let cluster = one_site().await;
+    let frozen = &cluster.relays_of(0)[0];
+    frozen.freeze();
+    let named = unheard(&cluster, "cert revoke tls/server-1/cert.pem").await;
+    assert!(named.as_array().unwrap().len() == 1 && named.to_string().contains(&*frozen.name));
+}
+
+async fn one_node() -> Cluster {
+    Cluster::start_with(|config| {
         config.nodes = 1;
         config.servers = 0;
     })
-    .await;
-    cluster.run_all(&[ISSUE, "backup before", REVOKE]).await;
+    .await
+}
+
+async fn lose_and_restore(cluster: &Cluster, rest: &str) {
     let node = &cluster.nodes()[0];
     node.kill();
     node.wipe().and_then(|()| node.start()).unwrap();
-    restore(&cluster, 0..1, "before --old-nodes-are-stopped").run().await.succeeded();
-    assert!(!admits_the_thief(&cluster, 0).await, "the node admits a revoked certificate");
+    restore(cluster, 0..1, &format!("before {rest}")).run().await.succeeded();
+    // It is only a rehearsal, which takes less long. A node refuses what it has read in its log.
+    eventually("the node has loaded its state", async || {
+        cluster.client.status().await.is_ok_and(|it| !it.nodes.is_empty())
+    })
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the agent asks a revoked relay for its state")]
-async fn known_issue_a_revoked_relay_passes_at_an_agent_that_reaches_nobody_else() {
-    let cluster = Cluster::start_with(|config| {
-        config.nodes = 1;
-        config.sites = 1;
-        config.servers = 1;
-    })
-    .await;
-    let server = cluster.server(0);
-    let stolen = &cluster.relays_of(0)[0];
-    server.kill();
-    std::fs::remove_dir_all(&server.data).unwrap();
-    cluster.run_all(&[&format!("cert revoke-relay {} --ca ca", stolen.name)]).await;
-    cluster.nodes()[0].kill();
-    cluster.relays_of(0).iter().for_each(|relay| relay.kill());
+async fn what_the_operators_or_the_authoritys_list_names_stays_revoked_after_a_restore() {
+    let cluster = one_node().await;
+    cluster.run_all(&[ISSUE, "backup before", REVOKE]).await;
+    lose_and_restore(&cluster, "--ca ca").await;
+    assert!(!admits_eve(&cluster, 0).await, "the authority's list is not carried");
 
-    let listener = TcpListener::bind(stolen.address).await.unwrap();
-    let acceptor = Acceptor::new(Credentials::load(&stolen.tls).unwrap());
-    server.start().unwrap();
-    let linked =
-        async { while acceptor.accept(listener.accept().await.unwrap().0).await.is_err() {} };
-    assert!(
-        timeout(TIMEOUT, linked).await.is_err(),
-        "the agent asks a revoked relay for its state"
-    );
+    let list = cluster.operator_tls().join("crl.pem");
+    std::fs::copy(cluster.dir().join("ca/crl.pem"), list).unwrap();
+    lose_and_restore(&cluster, "").await;
+    assert!(!admits_eve(&cluster, 0).await, "the operator's list is not carried");
+}
+
+#[tokio::test]
+async fn what_the_archive_revokes_after_until_stays_revoked() {
+    let cluster = one_node().await;
+    cluster.make_tokens("web-1").await;
+    cluster.enrol("web-1", "web-1", 0).await.succeeded();
+    cluster.run_all(&[ISSUE, "cert issue cache sound --ca ca --out sound", "backup before"]).await;
+    let archiver = cluster.archiver().await;
+    let until = Timestamp::now();
+    cluster.wait_for_archive().await;
+    let revocations = ["cert revoke stolen/cert.pem", "cert revoke-server web-1 --allow-unknown"];
+    cluster.run_all(&revocations).await;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+    for rest in ["", "--left-out later.jsonl"] {
+        lose_and_restore(&cluster, &format!("--replay --until {until} {rest}")).await;
+        assert!(!admits_eve(&cluster, 0).await, "{rest}");
+        for (server, is_admitted) in [("web-1", false), ("sound", true)] {
+            assert_eq!(admits(&cluster, 0, Path::new(server), Purpose::Lease).await, is_admitted);
+        }
+    }
 }

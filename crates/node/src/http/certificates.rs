@@ -8,8 +8,8 @@ use axum::extract::State;
 use axum::http::header::CACHE_CONTROL;
 use axum::response::IntoResponse;
 use inforce_api::{
-    Administration, EnrolmentRequest, EnrolmentTokens, Problem, RevokeCertificateRequest,
-    RevokeServerRequest, WriteReply, unix_ms,
+    Administration, EnrolledServers, EnrolmentRequest, EnrolmentTokens, Problem,
+    RevokeCertificateRequest, RevokeServerRequest, WriteReply, unix_ms,
 };
 use inforce_enrol::Token;
 use inforce_http::Failures;
@@ -19,11 +19,13 @@ use inforce_rights::{Act, Actor, Refusal};
 use super::auth::Operator;
 use super::problems::unavailable;
 use super::{Api, Shared};
+use crate::shared_state::with_state;
 
 /// Revoke the certificate of a server, a node or an operator
 ///
 /// Needs the right `operate`. Each node and each cache closes the certificate's links as it applies
-/// the entry, and makes no more. This cannot be undone: issue a new certificate instead.
+/// the entry, and makes no more. One that is down or cut off accepts it until then: see whether the
+/// status shows each at this position. This cannot be undone: issue a new certificate instead.
 #[utoipa::path(
     post,
     path = "/v1/certificates/revocations",
@@ -61,6 +63,19 @@ pub(super) async fn revoke_server(
     let RevokeServerRequest { server, reason } = api.bodies.json(body).await?;
     let action = Administration::RevokeServer { server };
     api.act(Act::new(actor, action, reason)).await.map(Json)
+}
+
+/// List the servers that have enrolled
+///
+/// Needs the right `operate`. Like the status, this is one node's own view.
+#[utoipa::path(
+    get,
+    path = "/v1/servers",
+    responses((status = OK, description = "Their names.", body = EnrolledServers), Failures)
+)]
+pub(super) async fn enrolled_servers(State(api): Shared, _: Operator) -> Json<EnrolledServers> {
+    let enrolments = with_state(api.node.reader.state.clone(), |it| it.enrolments.clone()).await;
+    Json(EnrolledServers { servers: enrolments.servers().collect() })
 }
 
 /// Issue enrolment tokens

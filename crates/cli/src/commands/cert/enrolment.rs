@@ -1,13 +1,16 @@
 //! `inforce cert tokens`, `enrol` and `revoke-server`: servers that get their own certificates.
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use inforce_api::{EnrolmentRequest, MAX_SERVERS, Reason, RevokeServerRequest, ScopeRequest};
 use inforce_enrol::{Server, Token};
+use inforce_link::Identity;
 use inforce_protocol::{CacheName, NodeAddress};
 use serde_json::json;
 
+use super::hearing::Revocation;
 use super::scope::ScopeFlags;
 use crate::connection::{Connection, read};
 use crate::failure::BadInput;
@@ -106,21 +109,22 @@ impl Nodes {
     }
 }
 
-pub(super) async fn run(command: Command, output: Output) -> Result<()> {
+pub(super) async fn run(command: Command, output: Output) -> Result<ExitCode> {
     match command {
-        Command::Tokens(args) => tokens(args, output).await,
+        Command::Tokens(args) => tokens(args, output).await?,
         Command::Enrol(Enrol { tls, nodes }) => {
             match nodes.server(&tls)? {
                 (server, Some(token)) => server.enrol(&token).await?,
                 (server, None) => server.renew().await?,
             }
-            super::show(&tls, output)
+            super::show(&tls, output)?;
         }
-        Command::RevokeServer(args) => revoke_server(args, output).await,
+        Command::RevokeServer(args) => return revoke_server(args, output).await,
     }
+    Ok(ExitCode::SUCCESS)
 }
 
-async fn revoke_server(args: RevokeServer, output: Output) -> Result<()> {
+async fn revoke_server(args: RevokeServer, output: Output) -> Result<ExitCode> {
     let RevokeServer { server, allow_unknown, reason, connection } = args;
     let client = connection.client()?;
     // Whoever misspells a name must not believe that a stolen key is locked out.
@@ -130,8 +134,11 @@ async fn revoke_server(args: RevokeServer, output: Output) -> Result<()> {
          has yet to enrol, add --allow-unknown"
     );
     let reply = client.revoke_server(&RevokeServerRequest { server, reason }).await?;
-    output.confirm(&reply, format!("revoked {server}, in force at position {}", reply.position));
-    Ok(())
+    let position = reply.position;
+    let holder = &Identity::Cache(server);
+    let revocation = Revocation { holder, position, issued: &[], published: &[] };
+    let text = format!("revoked {server}, in force at position {position}");
+    Ok(revocation.unheard(&client).await.report(reply, &text, output))
 }
 
 async fn tokens(args: Tokens, output: Output) -> Result<()> {

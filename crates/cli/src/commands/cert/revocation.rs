@@ -1,6 +1,7 @@
 //! `inforce cert revoke`, `revoke-relay` and `list`: ending certificates, and finding them.
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow};
 use inforce_api::client::Client;
@@ -11,11 +12,11 @@ use jiff::Timestamp;
 use serde::Serialize;
 use serde_json::json;
 
+use super::hearing::{Revocation, Unheard};
 use super::open;
 use crate::connection::Connection;
 use crate::failure::BadInput;
 use crate::output::{Output, count, table};
-use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 pub(crate) struct Revoke {
@@ -60,7 +61,7 @@ struct Listed {
     revoked: bool,
 }
 
-pub(super) fn revoke(args: Revoke, output: Output) -> Result<()> {
+pub(super) async fn revoke(args: Revoke, output: Output) -> Result<ExitCode> {
     let Revoke { certificate: file, ca, publish, reason, connection } = args;
     let certificate = std::fs::read_to_string(&file).unwrap_or_default();
     let Certificate { id, holder, generation, .. } = Certificate::from_pem(&certificate)
@@ -71,59 +72,65 @@ pub(super) fn revoke(args: Revoke, output: Output) -> Result<()> {
     let mut text = format!("revoked {holder}'s certificate {id}");
     // The authority's list cannot name what a node has issued.
     let ca = ca.filter(|_| generation.is_none() || client.is_none());
+    let mut issued = Vec::new();
     if let Some(ca) = &ca {
         let authority = open(ca)?;
         authority.revoke(&file)?;
         publish.iter().try_for_each(|tls| authority.publish_revocations(tls))?;
         text += &format!("\nthe authority's new list went to {}", count(publish.len(), "member"));
+        issued = authority.issued()?;
     }
-    let position = client.map(|client| record(&client, certificate, reason)).transpose()?;
-    text += &match position {
-        Some(position) => format!("\nin force in the whole cluster (position {position})"),
-        None => "\nall others still accept it: repeat this with --cluster or --url".to_owned(),
+    let published = if ca.is_some() { &publish[..] } else { &[] };
+    let mut position = None;
+    let unheard = match &client {
+        Some(client) => {
+            let position = *position.insert(record(client, certificate, reason).await?);
+            text += &format!("\nin force at position {position}");
+            let revocation = Revocation { holder: &holder, position, issued: &issued, published };
+            revocation.unheard(client).await
+        }
+        None => Unheard::without_cluster(),
     };
     let list = ca.map(|ca| ca.join(CRL_FILE));
-    output.confirm(
-        &json!({"id": id.to_string(), "list": list, "published": publish, "position": position}),
-        text,
-    );
-    Ok(())
+    let result =
+        json!({"id": id.to_string(), "list": list, "published": published, "position": position});
+    Ok(unheard.report(result, &text, output))
 }
 
-pub(super) fn revoke_relay(args: RevokeRelay, output: Output) -> Result<()> {
+pub(super) async fn revoke_relay(args: RevokeRelay, output: Output) -> Result<ExitCode> {
     let RevokeRelay { name, ca, publish, reason, connection } = args;
     let client = connection.client()?;
     let authority = open(&ca)?;
     // Expired ones too, which a member whose clock is behind would accept. The newest comes first,
     // since it is the one that is likely to be in use.
-    let mut issued = authority.issued()?;
-    issued.retain(
+    let issued = authority.issued()?;
+    let own = Vec::from_iter(issued.iter().filter(
         |it| matches!(it.certificate.holder, Identity::Relay { name: it, .. } if it == name),
-    );
+    ));
     let mut position = None;
-    for Issued { pem, revoked, .. } in issued.iter().rev() {
+    for Issued { pem, revoked, .. } in own.iter().rev() {
         if !revoked {
             authority.revoke_pem(pem)?;
         }
-        position = Some(record(&client, pem.clone(), reason.clone())?);
+        position = Some(record(&client, pem.clone(), reason.clone()).await?);
     }
-    let position = position
+    let (position, newest) = position
+        .zip(own.last())
         .ok_or_else(|| anyhow!("`inforce cert list` shows no relay {name}, so nothing was revoked"))
         .context(BadInput)?;
     publish.iter().try_for_each(|tls| authority.publish_revocations(tls))?;
-    let ids = Vec::from_iter(issued.iter().map(|it| it.certificate.id.to_string()));
+    let holder = &newest.certificate.holder;
+    let revocation = Revocation { holder, position, issued: &issued, published: &publish };
+    let ids = Vec::from_iter(own.iter().map(|it| it.certificate.id.to_string()));
     let revoked = count(ids.len(), "certificate");
-    output.confirm(
-        &json!({"ids": ids, "published": publish, "position": position}),
-        format!("revoked {revoked} of {name}, in force at position {position}"),
-    );
-    Ok(())
+    let text = format!("revoked {revoked} of {name}, in force at position {position}");
+    let result = json!({"ids": ids, "published": publish, "position": position});
+    Ok(revocation.unheard(&client).await.report(result, &text, output))
 }
 
-fn record(client: &Client, certificate: String, reason: Option<Reason>) -> Result<Position> {
-    let request = RevokeCertificateRequest { certificate, reason };
-    block_on(async { Ok(client.revoke_certificate(&request).await?.position) })
-        .context("the log may not have the revocation; it is safe to repeat this")
+async fn record(client: &Client, certificate: String, reason: Option<Reason>) -> Result<Position> {
+    let reply = client.revoke_certificate(&RevokeCertificateRequest { certificate, reason }).await;
+    Ok(reply.context("the log may not have the revocation; it is safe to repeat this")?.position)
 }
 
 pub(super) fn list(ca: &Path, output: Output) -> Result<()> {
