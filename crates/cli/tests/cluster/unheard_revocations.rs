@@ -111,6 +111,17 @@ async fn revoking_a_server_names_a_relay_that_could_still_give_it_the_state() {
     assert!(named.as_array().unwrap().len() == 1 && named.to_string().contains(&*frozen.name));
 }
 
+#[tokio::test]
+async fn a_nodes_revocation_succeeds_if_all_others_run_even_a_relay_that_has_no_server() {
+    let cluster = Cluster::start_with(|config| {
+        config.sites = 1;
+        config.servers = 1;
+    })
+    .await;
+    let revoked = cluster.inforce("cert revoke tls/node-1/cert.pem --ca ca --json").run().await;
+    assert_eq!(revoked.json()["unheard"], json!([]));
+}
+
 async fn one_node() -> Cluster {
     Cluster::start_with(|config| {
         config.nodes = 1;
