@@ -110,6 +110,9 @@ pub enum Administration {
     SetScope { servers: Vec<CacheName>, relays: Vec<RelayName>, scope: Option<ScopeSpec> },
     /// The actor's word that these missing `agents` of the server have no session open.
     StrikeOff { server: CacheName, agents: Vec<String> },
+    /// An operator had the cluster go on from the log of `founder`, without the word of these `members`.
+    /// Any change that only they held is lost, and so is its entry here.
+    Excuse { members: Vec<NodeName>, founder: NodeName },
 }
 
 impl Administration {

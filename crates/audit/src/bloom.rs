@@ -144,6 +144,7 @@ pub(crate) fn administrator<'a>(record: &'a Record<'_>) -> Option<&'a str> {
         | Administration::Roster(_)
         | Administration::Backup {}
         | Administration::Skip { .. }
+        | Administration::Excuse { .. }
         | Administration::Restore {}
         | Administration::Release {}
         | Administration::Amend { .. }

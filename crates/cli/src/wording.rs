@@ -109,6 +109,10 @@ pub(crate) fn administration(action: &Administration) -> String {
         Administration::Skip { maybe_acknowledged } => {
             format!("skip{}", if *maybe_acknowledged { " --accept-loss" } else { "" })
         }
+        Administration::Excuse { members, founder } => {
+            let members = Vec::from_iter(members.iter().map(|it| it.as_str())).join(" and ");
+            format!("excuse {members} (changes that {founder} lacked are lost)")
+        }
         Administration::Restore {} => "restore (held)".to_owned(),
         Administration::Amend { replaces } => {
             format!("replace the history {}", replaces.join(", "))

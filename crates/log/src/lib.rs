@@ -45,7 +45,7 @@ pub use machine::{
 };
 pub use operate::REDIAL_TIME;
 pub use poison::{Skip, Skipped, skip};
-pub use recovery::excuse::{Excused, excuse};
+pub use recovery::excuse::{Excusal, Excused, excuse};
 pub use recovery::init::{FirstEntry, await_founding_wait, init, listen_for_caches};
 pub use recovery::restore::{Restoration, restore, rule_out_old_nodes};
 pub use status::{CachesSeen, Members, Phase, Standing, Status};

@@ -10,6 +10,7 @@ use tokio::runtime::Runtime;
 
 use crate::disk::{DataDir, Disk, Integrity, off_thread};
 use crate::poison::{Marker, marker};
+use crate::recovery::refound::Cause;
 use crate::repair::Outcome;
 use crate::run::Run;
 use crate::types::position;
@@ -102,7 +103,9 @@ impl Run {
             match repair::run(self, dir, disk).await? {
                 (Outcome::Repaired, repaired) => return Ok((repaired, machine)),
                 (Outcome::Refound(history), old) => {
-                    machine = self.refound(dir, &old, marker, machine, history, Vec::new()).await?;
+                    let excusal = self.repairing.excusal.lock().clone();
+                    let cause = Cause::Excuse(excusal.expect("an operator has ordered this"));
+                    machine = self.refound(dir, &old, marker, machine, history, cause).await?;
                     disk = self.disk().unwrap_or(old);
                 }
             }

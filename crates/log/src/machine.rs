@@ -9,7 +9,7 @@ use inforce_link::NodeAddress;
 use inforce_protocol::{NodeName, Position};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attachment, Skipped};
+use crate::{Attachment, Excusal, Skipped};
 
 /// Writes out a state that [`Machine::snapshot`] has pinned.
 pub type WriteSnapshot = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
@@ -110,7 +110,9 @@ impl Committed {
     /// Raft's own entries have none.
     pub fn stamp(&self) -> Option<Stamp> {
         match self.body {
-            Body::Proposed { stamp, .. } | Body::Skipped { stamp, .. } => Some(stamp),
+            Body::Proposed { stamp, .. }
+            | Body::Skipped { stamp, .. }
+            | Body::Excused { stamp, .. } => Some(stamp),
             Body::Blank | Body::Members { .. } => None,
         }
     }
@@ -142,6 +144,13 @@ pub enum Body {
         stamp: Stamp,
         /// What was skipped and by whom, for the audit trail.
         skipped: Skipped,
+    },
+    /// An operator's excuse (D4). No log holds this either: the founder applies it after its last entry.
+    Excused {
+        /// The founder's.
+        stamp: Stamp,
+        /// Who was excused and by whom, for the audit trail.
+        excusal: Excusal,
     },
 }
 

@@ -3,5 +3,5 @@
 pub(crate) mod ballot;
 pub(crate) mod excuse;
 pub(crate) mod init;
-mod refound;
+pub(crate) mod refound;
 pub(crate) mod restore;

@@ -356,6 +356,7 @@ impl Administrators {
             | Administration::Roster(_)
             | Administration::Backup {}
             | Administration::Skip { .. }
+            | Administration::Excuse { .. }
             | Administration::IssueEnrolmentTokens { .. }
             | Administration::Enrol { .. }
             | Administration::RenewCertificate { .. }

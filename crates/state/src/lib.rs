@@ -10,6 +10,7 @@ mod capacity;
 mod certificates;
 pub mod command;
 pub mod enrolments;
+mod excuse;
 mod execute;
 mod first_edition;
 mod founding;
@@ -304,6 +305,10 @@ impl State {
                 // Another author, so that this state never passes for one with the entry (H1).
                 self.head.history.append(Author::Consensus { term, content: b"skipped" });
                 self.skip(*stamp, skipped, consequences)?;
+            }
+            Body::Excused { stamp, excusal } => {
+                self.head.history.append(Author::Consensus { term, content: b"excused" });
+                consequences.news.push(self.record_of(position, *stamp, excusal)?.into());
             }
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, run_id: stamp.run_id });

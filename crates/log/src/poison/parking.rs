@@ -16,6 +16,7 @@ use super::{Marker, Skip, Skipped};
 use crate::disk::{DataDir, Disk, off_thread};
 use crate::net::RpcClient;
 use crate::operate::unreachable;
+use crate::recovery::refound::Cause;
 use crate::repair::Report;
 use crate::run::Run;
 use crate::types::node_address;
@@ -87,8 +88,8 @@ impl Run {
                 Err(refusal) => Err(refusal),
             };
             if let Ok(Plan { skipped, ballot, .. }) = &outcome {
-                let refounded =
-                    self.refound(dir, &disk, marker, machine, ballot.history, skipped.clone());
+                let cause = Cause::Skip(skipped.clone());
+                let refounded = self.refound(dir, &disk, marker, machine, ballot.history, cause);
                 machine = refounded.await.map_err(failed)?;
                 self.parking.end_after(Duration::ZERO);
             }

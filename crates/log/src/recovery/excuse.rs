@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use inforce_link::{Dialer, NodeAddress};
+use inforce_link::{Dialer, Identity, NodeAddress};
 use inforce_protocol::NodeName;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::clock::median_ms;
@@ -38,6 +39,17 @@ pub struct Excused {
     pub awaited: BTreeSet<NodeName>,
     /// The node from whose log a new history has been founded, if one has.
     pub founder: Option<NodeName>,
+}
+
+/// An excuse, as the node that founds the new history has seen it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Excusal {
+    /// Who asked, by the name in their certificate.
+    pub operator: String,
+    /// The members whose word the founder lacked.
+    pub members: BTreeSet<NodeName>,
+    /// The node whose log goes on.
+    pub founder: NodeName,
 }
 
 /// Tells those of `nodes` that are repairing to go on without the word of `member` (D4).
@@ -368,7 +380,11 @@ impl Run {
         Ok(())
     }
 
-    pub(crate) fn order_founding(&self, history: HistoryId) -> Result<(), OperateError> {
+    pub(crate) fn order_founding(
+        &self,
+        history: HistoryId,
+        operator: &Identity,
+    ) -> Result<(), OperateError> {
         let own = self.disk().and_then(|disk| disk.contents().history());
         // Not by its phase. After a skip, this ballot takes the place of the others' votes for that.
         let is_elected =
@@ -376,6 +392,11 @@ impl Run {
         if own.is_none_or(|own| own >= history) || !is_elected {
             return Err(unreachable(self.name, "it waits for nobody, or has no log to go on from"));
         }
+        // By what this node knows itself, so that no operator can choose what the trail says.
+        let mut members = self.awaited();
+        members.extend(&self.repairing.excuses.lock().members);
+        let excusal = Excusal { operator: operator.to_string(), members, founder: self.name };
+        *self.repairing.excusal.lock() = Some(excusal);
         *self.repairing.to_found.lock() = Some(history);
         Ok(())
     }

@@ -2,6 +2,10 @@
 //!
 //! As after a restore, the state is made once and has a new history. So every other node copies it
 //! (D8), and every cache loads again (H1).
+//!
+//! There is no working log to record the operator's act in. So the founder has its machine apply that act
+//! as if it were an entry, and it reaches the other nodes inside the new history's first snapshot. The
+//! history then cannot exist without its record.
 
 use std::io;
 use std::sync::Arc;
@@ -13,8 +17,15 @@ use crate::history::HistoryId;
 use crate::poison::Marker;
 use crate::repair::Report;
 use crate::run::Run;
-use crate::types::{Addresses, Vote, committed};
-use crate::{Body, Machine, Skipped};
+use crate::types::{Addresses, Vote, committed, log_id, position};
+use crate::{Body, Committed, Excusal, Machine, Skipped};
+
+/// Why the cluster is founded anew.
+#[derive(Debug)]
+pub(crate) enum Cause {
+    Skip(Vec<Skipped>),
+    Excuse(Excusal),
+}
 
 impl Run {
     /// Replaces the node's log in one rename. Until then a crash leaves everything as it was.
@@ -25,17 +36,24 @@ impl Run {
         marker: &Arc<Marker>,
         mut machine: Box<dyn Machine>,
         history: HistoryId,
-        skipped: Vec<Skipped>,
+        cause: Cause,
     ) -> io::Result<Box<dyn Machine>> {
-        tracing::warn!(?skipped, "an operator has asked to found the cluster anew from this log");
+        tracing::warn!(?cause, "an operator has asked to found the cluster anew from this log");
         let place = dir.clone();
         let disk = old.clone();
         let marker = marker.clone();
         // The others copy only a voter's log, so a founder that was leaving the roster stays in it.
         let founder =
             Report::new(self.id, &old.contents()).electorate.voters.remove_entry(&self.name);
+        let stamp = self.stamp();
         let written = off_thread(move || {
-            let header = replay(&disk, &marker, &mut *machine, &skipped)?;
+            let header = match cause {
+                Cause::Skip(skipped) => replay(&disk, &marker, &mut *machine, &skipped)?,
+                Cause::Excuse(excusal) => {
+                    let header = replay(&disk, &marker, &mut *machine, &[])?;
+                    extend(header, &mut *machine, Body::Excused { stamp, excusal })?
+                }
+            };
             let members = header.members.membership();
             let voters = members.get_joint_config().last().into_iter().flatten();
             let voters = voters.filter_map(|name| Some((*name, members.get_node(name)?.clone())));
@@ -62,6 +80,14 @@ impl Run {
         *self.disk.lock() = Some(new);
         Ok(machine)
     }
+}
+
+/// Applies `body` at the position after `header`. It passes by the marker, since no skip could name it.
+fn extend(header: Header, machine: &mut dyn Machine, body: Body) -> io::Result<Header> {
+    let term = header.last.map_or(0, |id| id.leader_id.term);
+    let last = Some(log_id(term, header.last.next_index()));
+    machine.apply(&[Committed { position: position(last), term, body }], &|| ())?;
+    Ok(Header { last, ..header })
 }
 
 /// Applies the whole log. Its end may not be committed, but then nobody was told that it failed.

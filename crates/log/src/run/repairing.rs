@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use inforce_protocol::NodeName;
 use parking_lot::Mutex;
 
+use crate::Excusal;
 use crate::history::HistoryId;
 use crate::recovery::ballot::Ballots;
 use crate::repair::Attendance;
@@ -18,6 +19,8 @@ pub(crate) struct Repairing {
     pub(crate) joins: Mutex<Option<HistoryId>>,
     /// The history that an operator wants this node to found from its log (D4).
     pub(crate) to_found: Mutex<Option<HistoryId>>,
+    /// What the audit trail is to say of that. It is set first.
+    pub(crate) excusal: Mutex<Option<Excusal>>,
     pub(crate) ballots: Ballots,
     /// The last history that the node has voted for in this run (D10).
     pub(crate) voted_for: Mutex<Option<HistoryId>>,

@@ -470,22 +470,52 @@ async fn a_new_cluster_does_not_replace_one_that_is_founded_just_after_it() {
     advised_amendment(&cluster, 1).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "the trail does not show the excuse")]
-async fn known_issue_an_excuse_is_not_in_the_audit_trail() {
-    let cluster = Cluster::start(0).await;
+/// Loses a revocation to a forced excuse. Returns the first entry after the grant, as `audit` prints it too.
+async fn record_of_an_excuse(node_args: &[&str]) -> (serde_json::Value, String) {
+    let node_args = node_args.iter().map(ToString::to_string).collect();
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 0;
+        config.node_args = node_args;
+    })
+    .await;
     let nodes = cluster.nodes();
-    cluster.write([reader("ana").grant()]).await;
-    cluster.wait_for_node(1).await.unwrap();
+    let granted = cluster
+        .client
+        .only(1)
+        .write(&inforce_api::WriteRequest::new(vec![reader("ana").grant()]))
+        .await;
+    let granted = granted.unwrap().position;
+    nodes[1].kill();
+    cluster.write([reader("ana").revoke()]).await;
     nodes.iter().for_each(|node| node.kill());
     nodes[0].wipe().unwrap();
     nodes[..2].iter().for_each(|node| node.start().unwrap());
 
     waits_for(&cluster, 0, "node-3").await;
+    let began = inforce_api::Timestamp::now() - std::time::Duration::from_secs(1);
     excuse(&cluster, "node-3 --force").run().await.succeeded();
     cluster.write([reader("newcomer").grant()]).await;
-    let trail = cluster.client.audit(&inforce_api::AuditQuery::default()).await.unwrap();
-    let trail = serde_json::to_string(&trail).unwrap();
-    assert!(trail.contains("newcomer"), "{trail}");
-    assert!(trail.contains("excuse"), "the trail does not show the excuse: {trail}");
+    // The emptied node has only what the founder has given it.
+    let client = cluster.client.only(0);
+    assert!(client.verify_audit(None).await.unwrap().faults.is_empty());
+    let trail = client.audit(&inforce_api::AuditQuery::default()).await.unwrap().entries;
+    let later = Vec::from_iter(trail.iter().filter(|it| it.position > granted));
+    let [_newcomer, record] = later[..] else { panic!("the trail lacks the excuse: {trail:?}") };
+    assert!(record.actor.ends_with(".operator.inforce") && record.time >= began, "{record:?}");
+    (serde_json::to_value(record).unwrap(), cluster.inforce("audit").run().await.succeeded())
+}
+
+#[tokio::test]
+async fn an_excuse_is_in_the_audit_trail() {
+    let (record, printed) = record_of_an_excuse(&[]).await;
+    let excuse = serde_json::json!({"excuse": {"members": ["node-3"], "founder": "node-2"}});
+    assert_eq!(record["administration"], excuse);
+    assert!(printed.contains("excuse node-3"), "{printed}");
+}
+
+#[tokio::test]
+async fn an_excuse_before_the_version_has_risen_is_recorded_in_a_form_that_release_0_3_reads() {
+    let (record, printed) = record_of_an_excuse(&["--max-version=12"]).await;
+    assert!(record["administration"].is_null(), "{record}");
+    assert!(printed.contains("excuse node-3"), "{printed}");
 }

@@ -95,6 +95,11 @@ function administered(action, { text, resource, time }) {
     const lost = action.skip.maybe_acknowledged ? ", and may have been acknowledged or used" : "";
     return [`Skip this entry, which crashed the nodes${lost}`];
   }
+  if (action.excuse) {
+    const members = text(action.excuse.members.join(" and "));
+    const founder = text(action.excuse.founder);
+    return ["Excuse ", members, ", and lose any change that ", founder, " lacked"];
+  }
   if (action.restore) return ["Restore the cluster, and hold it"];
   if (action.release) return ["Release the cluster, so that servers answer again"];
   if (action.seal) return ["Seal the cluster against every further change"];
