@@ -69,6 +69,24 @@ async fn a_lease_from_before_a_check_does_not_answer_it() {
     assert_eq!(worker.check(&reader("ana")).await, Refused);
 }
 
+/// The worker could ask the nodes for itself, since nothing has changed. But its round trip passes through
+/// the agent and a relay, which is 6 hops in place of 2.
+#[tokio::test]
+#[should_panic(expected = "the check needed its agent")]
+async fn known_issue_a_check_without_a_clock_needs_its_agent_to_make_the_round_trip() {
+    let cluster = Cluster::start_with(|config| {
+        config.servers = 1;
+        config.clock = Some(ClockSetting::None);
+        config.server.lease = Some(inforce_protocol::LeaseLength::MAX);
+    })
+    .await;
+    let mut worker = cluster.worker(0);
+    cluster.write([reader("ana").grant()]).await;
+    assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
+    cluster.server(0).freeze();
+    assert_eq!(worker.check(&reader("ana")).await, Allow, "the check needed its agent");
+}
+
 /// Its leases are over before they arrive.
 #[tokio::test]
 async fn a_distant_server_makes_its_round_trip_for_a_caller_who_would_not_wait_for_a_lease() {

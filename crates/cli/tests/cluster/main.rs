@@ -64,6 +64,7 @@ mod sharing;
 mod site_operations;
 mod slow_nodes;
 mod stages;
+mod storage;
 mod stores;
 mod strangers;
 mod successors;

@@ -8,5 +8,6 @@ mod members;
 mod poison;
 mod proposals;
 mod repairs;
+mod returns;
 mod roster_foundings;
 mod snapshots;

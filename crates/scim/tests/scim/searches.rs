@@ -1,5 +1,7 @@
 //! A search finds just those whom it asks for, or is an error.
 
+use std::time::Instant;
+
 use inforce_scim::Kind;
 use serde_json::{Value, json};
 
@@ -45,4 +47,24 @@ fn an_email_is_found_in_any_case_beyond_ascii_too() {
         let search = json!({"filter": format!("emails.value eq \"{email}\"")});
         assert_eq!(found(&hospital, search), Ok(name.into()), "{email}");
     }
+}
+
+/// So reading all pages takes a time that is quadratic in the users. Walking past a user leaves no trace
+/// to count, so this compares the quickest of many tries, which a busy machine does not change.
+#[test]
+#[should_panic(expected = "it walks past every earlier user")]
+fn known_issue_the_last_page_of_users_costs_far_more_than_the_first() {
+    const USERS: usize = 30_000;
+    let mut hospital = Hospital::new();
+    (0..USERS).for_each(|nth| _ = hospital.user(&format!("user-{nth}")));
+    let [first, last] = [1, USERS].map(|start| {
+        let time = |_| {
+            let began = Instant::now();
+            let page = hospital.search(json!({"startIndex": start, "count": 1})).unwrap();
+            assert_eq!(page["itemsPerPage"], 1);
+            began.elapsed()
+        };
+        (0..500).map(time).min().unwrap()
+    });
+    assert!(last <= 5 * first, "it walks past every earlier user: {last:?} against {first:?}");
 }

@@ -1,0 +1,128 @@
+//! What a large state costs a few changes in bytes on disk, and what a node does on its return.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use inforce_api::{NodeState, WriteRequest};
+use rand::distr::{Alphanumeric, SampleString};
+
+use crate::harness::{Cluster, TIMEOUT, eventually, reader};
+
+const NAME_BYTES: usize = 1_000;
+
+/// The files under a directory, by inode, each with its length. They are kept open, so that no later
+/// file can have the same inode. Drafts are left out until they are complete.
+#[derive(Default)]
+struct Files(BTreeMap<u64, (File, u64)>);
+
+impl Files {
+    fn under(directory: &Path) -> Self {
+        let mut files = Self::default();
+        for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+            let Ok(file) = File::open(entry.path()) else { continue };
+            let metadata = file.metadata().unwrap();
+            if metadata.is_dir() {
+                files.0.extend(Self::under(&entry.path()).0);
+            } else if !entry.file_name().to_string_lossy().starts_with("draft-") {
+                files.0.insert(metadata.ino(), (file, metadata.len()));
+            }
+        }
+        files
+    }
+
+    /// The least that must have been written since `earlier`: the new files, and the others' growth.
+    fn bytes_since(&self, earlier: &Self) -> usize {
+        let before = |inode| earlier.0.get(inode).map_or(0, |(_, length)| *length);
+        let growth = self.0.iter().map(|(inode, (_, length))| length.saturating_sub(before(inode)));
+        growth.sum::<u64>() as usize
+    }
+}
+
+/// Adds names of so many `megabytes`, which compress little. Each megabyte is one request.
+async fn grow(cluster: &Cluster, megabytes: usize) {
+    for _ in 0..megabytes {
+        let grant = |_| reader(Alphanumeric.sample_string(&mut rand::rng(), NAME_BYTES)).grant();
+        cluster.write((0..1_000_000 / NAME_BYTES).map(grant)).await;
+    }
+}
+
+/// Makes small changes until `directory` has had at `least` so many bytes written, and returns those.
+async fn written_once_it_is(
+    cluster: &Cluster,
+    directory: &Path,
+    before: &Files,
+    least: usize,
+) -> usize {
+    let written = || Files::under(directory).bytes_since(before);
+    eventually("the changes are on disk", async || {
+        cluster.write([]).await;
+        written() >= least
+    })
+    .await;
+    written()
+}
+
+#[tokio::test]
+#[should_panic(expected = "a checkpoint of 5 MB of changes")]
+async fn known_issue_a_checkpoint_has_the_whole_state_and_not_what_changed() {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    grow(&cluster, 20).await;
+    let data = &cluster.add_servers(1).await.unwrap()[0].data;
+    written_once_it_is(&cluster, data, &Files::default(), 10_000_000).await;
+
+    let before = Files::under(data);
+    grow(&cluster, 5).await;
+    let written = written_once_it_is(&cluster, data, &before, 1_000_000).await;
+    assert!(written <= 10_000_000, "a checkpoint of 5 MB of changes took {written} bytes");
+}
+
+/// By default the same happens after more changes, which would take longer to make.
+#[tokio::test]
+#[should_panic(expected = "for a few small changes")]
+async fn known_issue_a_node_writes_its_whole_state_again_after_a_few_changes() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.node_args = vec!["--snapshot-every=50".into()];
+    })
+    .await;
+    grow(&cluster, 5).await;
+    let data = &cluster.nodes()[0].data;
+    let change = async |times| {
+        for nth in 0..times {
+            let grant = reader("ana");
+            cluster.write([if nth % 2 == 0 { grant.grant() } else { grant.revoke() }]).await;
+        }
+    };
+    // So that the import's own snapshots are over.
+    change(200).await;
+
+    let before = Files::under(data);
+    change(200).await;
+    // It writes in the background.
+    let began = Instant::now();
+    while began.elapsed() < TIMEOUT / 2 {
+        let written = Files::under(data).bytes_since(&before);
+        assert!(written <= 2_000_000, "the node wrote {written} bytes for a few small changes");
+        change(2).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// With a large state it is then far behind, and the write waits for it to catch up. A slow machine
+/// may miss that span, so the node returns several times.
+#[tokio::test]
+#[should_panic(expected = "took a write while it was Starting")]
+async fn known_issue_a_returning_node_takes_writes_before_it_is_ready() {
+    let cluster = Cluster::start(0).await;
+    let request = || WriteRequest::new(vec![reader("ana").grant()]);
+    for _ in 0..8 {
+        cluster.nodes()[2].restart().unwrap();
+        let is_taken = async || cluster.client.write_once(2, &request()).await.is_ok();
+        eventually("the node takes a write", is_taken).await;
+        let state = cluster.client.only(2).status().await.unwrap().state;
+        assert!(state != NodeState::Starting, "the node took a write while it was {state:?}");
+    }
+}
