@@ -15,6 +15,7 @@ mod completions;
 mod doctor;
 mod excuse;
 mod export;
+mod guard;
 pub(crate) mod hold;
 mod import;
 mod init;
@@ -56,6 +57,7 @@ pub(crate) enum Command {
     Check(check::Args),
     Plan(plan::Args),
     Hold(hold::Args),
+    Guard(guard::Args),
     #[command(flatten)]
     Ask(query::Command),
     #[command(subcommand)]
@@ -114,6 +116,7 @@ impl Command {
             Self::Check(args) => return check::run(args, output),
             Self::Plan(args) => return plan::run(args, output),
             Self::Hold(args) => return block_on(hold::run(args)),
+            Self::Guard(args) => guard::run(args, output)?,
             Self::Doctor(args) => block_on(doctor::run(args, output))?,
             Self::Probe(args) => block_on(probe::run(args, output))?,
             Self::Setup(args) => setup::run(args, output)?,

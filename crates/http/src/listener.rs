@@ -147,7 +147,8 @@ impl Listener {
         &self.endpoint
     }
 
-    pub(crate) async fn accept(&self) -> io::Result<Either<TcpStream, UnixStream>> {
+    /// The next connection as it is, with no TLS and no budget.
+    pub async fn accept(&self) -> io::Result<Either<TcpStream, UnixStream>> {
         match &self.socket {
             Either::Left(socket) => Ok(Either::Left(socket.accept().await?.0)),
             Either::Right(socket) => Ok(Either::Right(socket.accept().await?.0)),

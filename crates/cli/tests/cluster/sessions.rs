@@ -2,6 +2,7 @@
 
 mod clients;
 mod departures;
+mod guard;
 mod missing;
 mod providers;
 mod reloads;

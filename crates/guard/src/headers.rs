@@ -1,0 +1,114 @@
+//! The headers that pass, so that the application reads a request as the guard has read it.
+
+use hyper::HeaderMap;
+use hyper::header::{
+    CONNECTION, CONTENT_LENGTH, HOST, HeaderName, HeaderValue, TRANSFER_ENCODING, UPGRADE,
+};
+
+use crate::rejection::Rejection;
+
+/// These concern one connection, as do those that `Connection` names. No trailers pass.
+const OF_ONE_HOP: [&str; 8] = [
+    "connection",
+    "expect",
+    "keep-alive",
+    "proxy-connection",
+    "te",
+    "trailer",
+    "transfer-encoding",
+    "upgrade",
+];
+
+/// Some frameworks take these for the path.
+const OTHER_PATHS: [&str; 2] = ["x-original-url", "x-rewrite-url"];
+
+/// And these for the method.
+const OTHER_METHODS: [&str; 3] = ["x-http-method-override", "x-http-method", "x-method-override"];
+
+/// What a request's headers said.
+pub(crate) struct Asked {
+    pub(crate) subject: String,
+    pub(crate) is_websocket: bool,
+}
+
+/// Rewrites a request's headers for the application.
+pub(crate) fn pass_request(
+    headers: &mut HeaderMap,
+    subject_header: &HeaderName,
+    has_body: bool,
+) -> Result<Asked, Rejection> {
+    let coding = only(headers, &TRANSFER_ENCODING)?.cloned();
+    if coding.as_ref().is_some_and(|it| !it.as_bytes().eq_ignore_ascii_case(b"chunked")) {
+        return Err(Rejection::Ambiguous("the only transfer coding is `chunked`"));
+    }
+    // No other upgrade passes. One to HTTP/2 would carry requests that nobody checks.
+    let is_websocket = !has_body
+        && tokens(headers, &CONNECTION).any(|it| it.eq_ignore_ascii_case("upgrade"))
+        && tokens(headers, &UPGRADE).any(|it| it.eq_ignore_ascii_case("websocket"));
+    remove_those_of_one_hop(headers);
+
+    let is_among = |name: &HeaderName, others: &[&str]| others.iter().any(|it| is_alike(name, it));
+    if headers.keys().any(|it| is_among(it, &OTHER_METHODS)) {
+        return Err(Rejection::Ambiguous("no header may override the method"));
+    }
+    let misleads = |name: &&HeaderName| {
+        *name != subject_header
+            && (is_alike(name, subject_header.as_str()) || is_among(name, &OTHER_PATHS))
+    };
+    for name in Vec::from_iter(headers.keys().filter(misleads).cloned()) {
+        headers.remove(name);
+    }
+    if only(headers, &HOST)?.is_none() {
+        headers.insert(HOST, HeaderValue::from_static("localhost"));
+    }
+    if is_websocket {
+        name_the_upgrade(headers);
+    } else if has_body {
+        // An application that leaves the body unread must not take that for the next request.
+        headers.insert(CONNECTION, HeaderValue::from_static("close"));
+        if !headers.contains_key(CONTENT_LENGTH) {
+            headers.insert(TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
+        }
+    }
+
+    let subject = only(headers, subject_header)?.filter(|it| !it.is_empty());
+    let subject = str::from_utf8(subject.ok_or(Rejection::NoSubject)?.as_bytes());
+    let subject = subject.map_err(|_| Rejection::Ambiguous("the subject must be in UTF-8"))?;
+    Ok(Asked { subject: subject.to_owned(), is_websocket })
+}
+
+pub(crate) fn remove_those_of_one_hop(headers: &mut HeaderMap) {
+    if headers.contains_key(TRANSFER_ENCODING) {
+        headers.remove(CONTENT_LENGTH);
+    }
+    let named = Vec::from_iter(tokens(headers, &CONNECTION).map(str::to_owned));
+    for name in named.iter().map(String::as_str).chain(OF_ONE_HOP) {
+        headers.remove(name);
+    }
+}
+
+pub(crate) fn name_the_upgrade(headers: &mut HeaderMap) {
+    headers.insert(CONNECTION, HeaderValue::from_static("Upgrade"));
+    headers.insert(UPGRADE, HeaderValue::from_static("websocket"));
+}
+
+fn only<'a>(
+    headers: &'a HeaderMap,
+    name: &HeaderName,
+) -> Result<Option<&'a HeaderValue>, Rejection> {
+    let mut values = headers.get_all(name).into_iter();
+    let first = values.next();
+    let why = "the subject, the host or the transfer coding is given twice";
+    values.next().map_or(Ok(first), |_| Err(Rejection::Ambiguous(why)))
+}
+
+fn tokens<'a>(headers: &'a HeaderMap, name: &HeaderName) -> impl Iterator<Item = &'a str> {
+    let values = headers.get_all(name).into_iter().filter_map(|it| it.to_str().ok());
+    values.flat_map(|it| it.split(',')).map(str::trim)
+}
+
+/// CGI and its heirs make one variable of `X-User` and `X_User`.
+fn is_alike(name: &HeaderName, other: &str) -> bool {
+    let letter = |byte: u8| byte.is_ascii_alphanumeric().then_some(byte);
+    name.as_str().bytes().map(letter).eq(other.bytes().map(letter))
+}
