@@ -108,9 +108,10 @@ pub struct WriteReply {
     pub token: Token,
     /// The time from the request's arrival until it was in force.
     pub waited_ms: u64,
-    /// The caches that have applied the changes.
+    /// An estimate of the caches that have applied the changes. While relays fail, it can be too high
+    /// or too low. `GET /v1/status` lists the caches by name.
     pub caches: u32,
-    /// The caches that have not, and refuse every check until they have.
+    /// An estimate, likewise, of those that have not, and refuse every check until they have.
     pub fenced: u32,
 }
 

@@ -346,6 +346,7 @@ pub(super) fn describe(reply: &WriteReply) -> String {
     let caches = count(reply.caches, "cache");
     let WriteReply { position, waited_ms, token, .. } = reply;
     format!(
-        "in force after {waited_ms} ms: on {caches}{fenced} (position {position}, token {token})"
+        "in force after {waited_ms} ms: on {caches}{fenced} (estimated count) \
+         (position {position}, token {token})"
     )
 }

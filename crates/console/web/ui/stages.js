@@ -100,8 +100,8 @@ function inForce({ position, caches, fenced, waited_ms: waited }, lastWait) {
       ["good", "In force"],
     ),
     figures(
-      ["Servers confirmed", number(caches)],
-      ["Fenced out", number(fenced)],
+      ["Servers confirmed (estimate)", number(caches)],
+      ["Fenced out (estimate)", number(fenced)],
       ["Took", duration(waited)],
     ),
   ];

@@ -18,6 +18,12 @@ use crate::{
 /// A relay that has missed a probe is taken to have lost its caches to its neighbours.
 const GONE_AFTER: Duration = RELAY_PROBES_EVERY.saturating_mul(2);
 
+/// A cache that moves is at two homes for a moment. If that lasts this long, the old one cannot hear it.
+const DESERTED_AFTER: Duration = Duration::from_millis(500);
+
+/// By then, such a relay's own summary says whether it hears any cache.
+const DESERTED_FOR: Duration = LATELY.saturating_add(Duration::from_secs(1));
+
 pub(super) type Relays = Book<(RelayId, Incarnation), Relay>;
 type RelayRow = Row<(RelayId, Incarnation), Relay>;
 
@@ -35,6 +41,10 @@ pub(super) struct Relay {
     pub(super) wants_lease: bool,
     pub(super) lease: Duration,
     pub(super) census: Headcount,
+    /// Since when all its caches have been fenced, and seem to have other homes.
+    bypassed_at: Option<Moment>,
+    /// Whether it reaches this node and none of its caches, which other relays count instead.
+    is_deserted: bool,
     pub(super) half_have: Position,
     pub(super) head: Position,
     pub(super) summary: Option<Summary>,
@@ -168,15 +178,48 @@ impl Relays {
         }
     }
 
+    /// Finds the relays that have lost their caches to others. Reports have no names, so this goes by the
+    /// numbers, and overlooks a relay that has lost only some.
+    pub(super) fn find_deserted(&mut self, now: Moment) {
+        let serves_none =
+            |it: &Relay| it.census.at_home > 0 && it.census.fenced == it.census.at_home;
+        if !self.rows().any(|it| {
+            serves_none(&it.about) || it.about.bypassed_at.is_some() || it.about.is_deserted
+        }) {
+            return;
+        }
+        let mut sites = BTreeMap::<_, Headcount>::new();
+        for Row { about, .. } in self.rows().filter(|row| row.is_present(now)) {
+            let site = sites.entry(about.site).or_default();
+            *site = [*site, about.census].into_iter().sum();
+        }
+        for Row { about, .. } in self.rows_mut() {
+            let site = sites.get(&about.site).copied().unwrap_or_default();
+            let may_be = serves_none(about) && site.at_home > site.fenced;
+            let is_bypassed = site.at_home.saturating_sub(site.registered) >= about.census.at_home;
+            let since = about.bypassed_at.or(is_bypassed.then_some(now));
+            // Once its caches have registered anew, the numbers no longer show that they have moved.
+            about.bypassed_at = since.filter(|&at| {
+                may_be && (is_bypassed || about.is_deserted && now < at + DESERTED_FOR)
+            });
+            let hears_none = about.summary.is_some_and(|it| it.seen.servers == 0);
+            about.is_deserted = may_be
+                && (hears_none || about.bypassed_at.is_some_and(|at| now >= at + DESERTED_AFTER));
+        }
+    }
+
     /// The caches of a relay that has gone count as fenced only if its site has no other to take them.
     pub(super) fn census(&self, now: Moment, position: Position) -> Census {
         let has_relay = |site| self.rows().any(|it| it.about.site == site && it.is_present(now));
-        let has_reported =
-            |row: &RelayRow| row.is_present(now) && row.account.applied() >= position;
+        let has_reported = |row: &RelayRow| {
+            row.is_present(now) && !row.about.is_deserted && row.account.applied() >= position
+        };
         let of = |row: &RelayRow| {
             let count = row.about.census;
             if has_reported(row) {
                 count
+            } else if row.about.is_deserted {
+                Headcount::default()
             } else if row.is_present(now) || !has_relay(row.about.site) {
                 Headcount { fenced: count.at_home, ..count }
             } else {
@@ -188,7 +231,10 @@ impl Relays {
         let fenced = all.fenced.min(all.registered);
         let caches = all.registered - fenced;
         let has_just_failed = |row: &RelayRow| {
-            row.about.wants_lease && !has_reported(row) && now.since(row.about.heard_at) < LATELY
+            row.about.is_deserted
+                || row.about.wants_lease
+                    && !has_reported(row)
+                    && now.since(row.about.heard_at) < LATELY
         };
         if !rows().any(has_just_failed) {
             return Census { caches, fenced };

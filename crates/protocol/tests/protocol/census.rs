@@ -163,12 +163,26 @@ fn known_issue_a_cache_that_fails_with_its_relay_is_soon_not_counted() {
 
 #[test]
 #[should_panic(expected = "a write miscounts")]
-fn known_issue_a_relay_that_has_lost_only_its_caches_counts_them_as_fenced() {
-    let counts = counts_after(|world, relay| {
-        world.hold(move |from, to, _| match (from, to) {
-            (At::Cache(_), other) | (other, At::Cache(_)) => other == At::Relay(relay),
-            _ => false,
-        });
+fn known_issue_a_relay_that_has_lost_only_its_caches_first_counts_them_as_fenced() {
+    assert_eq!(counts_after(cut_from_its_caches), [[9, 0]], "a write miscounts");
+}
+
+fn cut_from_its_caches(world: &mut World, relay: usize) {
+    world.hold(move |from, to, _| match (from, to) {
+        (At::Cache(_), other) | (other, At::Cache(_)) => other == At::Relay(relay),
+        _ => false,
     });
-    assert_eq!(counts, [[9, 0]], "a write miscounts");
+}
+
+#[test]
+fn the_caches_of_a_relay_that_has_lost_only_them_are_counted_once() {
+    let counts = counts_after(cut_from_its_caches);
+    assert!(counts.iter().all(|[caches, fenced]| caches + fenced == 9), "{counts:?}");
+    for quiet in [1_000, 4_000] {
+        let counts = counts_after(|world, relay| {
+            cut_from_its_caches(world, relay);
+            world.keep_writing(ms(quiet / 10), ms(quiet));
+        });
+        assert_eq!(counts, [[9, 0]]);
+    }
 }
