@@ -1,5 +1,6 @@
 //! `POST /v1/changes`: makes changes, and replies once they are in force.
 
+mod closing;
 mod sessions;
 mod verdicts;
 

@@ -1,39 +1,27 @@
 //! What the nodes have said of holds, and the writes that wait for those that they took away (L6).
 
-use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
-use inforce_audit::{EventKind, TrailInput};
+use inforce_audit::TrailInput;
 use inforce_feed::clock;
-use inforce_ledger::Request;
 use inforce_protocol::node::{CLOSING_FOR, Closed};
-use inforce_protocol::{AgentId, CacheName, Leftover, MAX_LEASE, NodeHolds, Position};
-use inforce_scim::{Id, Operation};
+use inforce_protocol::{AgentId, Blame, CacheName, Leftover, NodeHolds, Position};
+use inforce_scim::Id;
 use inforce_state::OnRecord;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Leases;
+use super::latest_writes::{Cause, LatestWrites};
 
 /// From a write's commit. With the wait for its receipt, that stays within promise 5's 2 s.
 pub(crate) const HOLDS_TIMEOUT: Duration = Duration::from_millis(1_700);
 
 /// A later vouch may bring another majority, and no write without holds is to pay for announcing that.
 const VOUCH_POLL: Duration = Duration::from_millis(10);
-
-/// By then, the holds that an entry took away are no longer closing, however long it took to be in force.
-const PROVISIONS_KEPT_FOR: Duration = MAX_LEASE.saturating_add(HOLDS_TIMEOUT);
-const MOST_PROVISIONS: usize = 1 << 16;
-
-/// An entry in which a provider's request has changed some fact.
-struct Provision {
-    resource: Id,
-    position: Position,
-    applied_at: Instant,
-}
 
 /// What writes and the log know of holds. In a fleet without any, writes take no lock for that.
 #[derive(Default)]
@@ -44,8 +32,7 @@ pub(super) struct HoldSignals {
     may_have_holders: AtomicBool,
     /// As far as this node has applied the log.
     on_record: Mutex<OnRecord>,
-    /// The latest, oldest first.
-    provisions: Mutex<VecDeque<Provision>>,
+    latest: Mutex<LatestWrites>,
     news: Notify,
 }
 
@@ -90,24 +77,11 @@ impl Leases {
         self.on_record().agents().filter(|(_, agent)| missing.contains(agent)).collect()
     }
 
-    /// Notes which of these `events` are a provider's, and which resources they are about.
-    pub(crate) fn note_provisions(&self, events: &[TrailInput]) {
-        if !self.cluster.holds.are_known.load(Acquire) {
-            return;
+    /// Call it before [`Self::advance`], with the `events` up to the new position.
+    pub(crate) fn note_writes(&self, events: &[TrailInput]) {
+        if self.cluster.holds.are_known.load(Acquire) {
+            self.cluster.holds.latest.lock().note(Instant::now().into_std(), events);
         }
-        let applied_at = Instant::now();
-        let provision = |event: &TrailInput| {
-            let TrailInput::Event(event) = event else { return None };
-            let EventKind::Write(request, _) = &event.kind else { return None };
-            let (request, changes, _) = Request::without_changes(request).ok()?;
-            let resource = Operation::id_in_reason(request.reason.filter(|_| changes > 0)?)?;
-            Some(Provision { resource, position: event.position, applied_at })
-        };
-        let mut latest = self.cluster.holds.provisions.lock();
-        latest.extend(events.iter().filter_map(provision));
-        let old = latest.partition_point(|it| it.applied_at + PROVISIONS_KEPT_FOR < applied_at);
-        let old = old.max(latest.len().saturating_sub(MOST_PROVISIONS));
-        latest.drain(..old);
     }
 
     /// What became of the holds that `position` took away, once none is closing or at the `deadline`.
@@ -132,11 +106,22 @@ impl Leases {
     /// L6: the latest entries up to `position` that changed a fact for this `resource` of a provider's.
     /// Its request has no key to tell a resend by, and may take several entries.
     pub(crate) fn provisions_upto(&self, resource: Id, position: Position) -> Vec<Position> {
-        let now = Instant::now();
-        let latest = self.cluster.holds.provisions.lock();
-        let recent = latest.iter().rev().take_while(|it| now < it.applied_at + PROVISIONS_KEPT_FOR);
-        let own = recent.filter(|it| it.resource == resource && it.position <= position);
-        own.map(|it| it.position).collect()
+        let now = Instant::now().into_std();
+        self.cluster.holds.latest.lock().provisions_upto(now, resource, position)
+    }
+
+    /// L7: the sessions that entries before `position` have taken away, and that still have time to close.
+    pub(crate) fn closing_before(&self, position: Position) -> Vec<(Cause, u32)> {
+        if !self.cluster.holds.are_known.load(Acquire) {
+            return Vec::new();
+        }
+        let closing = self.cluster.tally.lock().closing_before(position);
+        let latest = self.cluster.holds.latest.lock();
+        let cause = |Blame { after, upto }| match after.next() == upto {
+            true => latest.cause_at(upto),
+            false => Cause::Unknown,
+        };
+        closing.into_iter().map(|(blame, sessions)| (cause(blame), sessions)).collect()
     }
 
     /// L7: the sessions that should have ended before `position`, and may not have.

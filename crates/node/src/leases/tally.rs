@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use inforce_feed::clock;
 use inforce_protocol::node::{Closed, Closings, Collector, InForce};
-use inforce_protocol::{Census, LogPrefix, NodeName, Origin, Position, Rosters, Token, Vouch};
+use inforce_protocol::{
+    Blame, Census, LogPrefix, NodeName, Origin, Position, Rosters, Token, Vouch,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
@@ -112,6 +114,17 @@ impl Tally {
     pub(super) fn closed_by(&self, position: Position) -> Option<Closed> {
         let write = Token { origin: self.origin(), position };
         self.closings.of(clock::now(), write, &self.rosters, |node| self.collector.claimed_by(node))
+    }
+
+    /// L7: how many sessions each entry before `position` is still waiting for.
+    pub(super) fn closing_before(&self, position: Position) -> Vec<(Blame, u32)> {
+        let write = Token { origin: self.origin(), position };
+        // A node that lags may have holds open which the others know to be closed.
+        let closing = |blame: Blame| {
+            let closed = self.closed_by(blame.upto).filter(|it| it.is_closing)?;
+            (closed.unconfirmed > 0).then_some((blame, closed.unconfirmed))
+        };
+        self.closings.pending_before(clock::now(), write).into_iter().filter_map(closing).collect()
     }
 
     fn release(&mut self) {

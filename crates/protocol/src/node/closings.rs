@@ -1,6 +1,6 @@
 //! Collecting what the nodes say of holds, to decide what a write's receipt says of them (L6).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -149,6 +149,14 @@ impl Closings {
     /// L7: the sessions that should have ended before `position`, and may not have.
     pub fn left_over(&self, now: Moment, position: Position) -> Vec<Leftover> {
         self.leftovers.current(now).filter(|it| it.sessions > 0 && it.since < position).collect()
+    }
+
+    /// The entries before `write` whose holds some node says are still being checked or closed.
+    pub fn pending_before(&self, now: Moment, write: Token) -> BTreeSet<Blame> {
+        let words = self.words.values().filter(|word| word.origin == write.origin);
+        let sums = words.flat_map(|word| word.sums.recent(now, CLOSING_FOR));
+        let open = sums.filter(|(blame, count)| blame.upto < write.position && count.is_pending());
+        open.map(|(blame, _)| blame).collect()
     }
 
     /// L6: what is known of the holds that `write` took away, once a majority has `vouched` for it.

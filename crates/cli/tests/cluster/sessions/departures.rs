@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::{await_metric, cluster, hold, left_over, run, write};
+use super::{await_metric, change, cluster, counts, hold, left_over, run, write};
 
 /// The manual advises a repeat after a server was unheard.
 #[tokio::test]
@@ -35,4 +35,21 @@ async fn a_repeat_counts_the_stuck_session_although_it_does_not_spell_its_subjec
         let repeat = write(&cluster, 0, "second", removal).await;
         assert_eq!((&repeat["holds"], &repeat["verdict"]), (&left_over(1), &json!("unverified")));
     }
+}
+
+#[tokio::test]
+async fn a_lock_out_counts_the_session_that_an_earlier_revocation_is_still_waiting_for() {
+    let cluster = cluster(1, 0).await;
+    run(&cluster, &["grant ana read ward/4", "grant ana read ward/5", "grant bo read ward/4"])
+        .await;
+    let mut stuck = hold(&cluster, 0, "ana read ward/4").await;
+    let meanwhile = async {
+        stuck.revoked().await;
+        let suspend = |name| write(&cluster, 1, name, json!({"op": "suspend", "subject": name}));
+        tokio::join!(suspend("ana"), suspend("bo"))
+    };
+    let (_, (own, other)) =
+        tokio::join!(write(&cluster, 0, "fired", change("revoke", "ana")), meanwhile);
+    assert_eq!((&own["holds"], &own["verdict"]), (&left_over(1), &json!("unverified")));
+    assert_eq!((&other["holds"], &other["verdict"]), (&counts(0, 0), &json!("verified")));
 }

@@ -51,12 +51,18 @@ impl Api {
         proposal: &Proposal,
         position: Position,
     ) -> Sessions {
-        let sessions @ Sessions { holds, are_at_stake } =
+        // First, since one whose time runs out meanwhile becomes a leftover. It may be both for a moment.
+        let closing = self.sessions_still_closing(proposal, position).await;
+        let Sessions { mut holds, are_at_stake } =
             self.judge_sessions(closed, proposal, position).await;
+        if closing > holds.revoked_earlier.unwrap_or(0) {
+            holds.unconfirmed = closed.unconfirmed.saturating_add(closing);
+            holds.revoked_earlier = Some(closing);
+        }
         if holds.unconfirmed > 0 || are_at_stake && holds.servers_unheard > 0 {
             self.metrics.left_sessions_open();
         }
-        sessions
+        Sessions { holds, are_at_stake }
     }
 
     async fn judge_sessions(
