@@ -86,7 +86,8 @@ fn a_providers_large_request_changes_nothing_until_it_does_just_what_one_entry_w
 fn a_removal_during_a_large_addition_is_not_undone_and_a_deactivation_costs_it_nothing() {
     let mut leader = Leader::new();
     let users = leader.hired(0..3_000);
-    let [staff, night] = [(); 2].map(|()| Id::random(Kind::Group));
+    // One random id in 200 shares its slot of removals with one of those who are deactivated.
+    let [staff, night] = ["group-1-1", "group-1-2"].map(|it| Id::parse(it).unwrap());
     leader.provided(&create(staff, json!({"displayName": "staff"})));
     leader.provided(&create(night, json!({"displayName": "night"})));
     leader.provided(&replace(users[0], "active", false));
