@@ -35,6 +35,8 @@ pub(super) enum Intent {
     Admit(Id),
     /// This suspension locks out everybody under its subject.
     Suspend(Edge),
+    /// Nobody keeps access through this locked-out user, as her delegate would.
+    NoDelegates(Id),
     /// The relations that read this tuple, which is at its home, move as writing or removing it suggests.
     Tuple { tuple: Edge, is_written: bool },
     /// The user lacks the relation, although the store has no such kind of tuple to delete.

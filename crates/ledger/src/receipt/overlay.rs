@@ -170,6 +170,13 @@ impl<'a> Overlay<'a> {
         std::iter::successors(first(0), move |label| first(label.0 + 1))
     }
 
+    /// The labels of the tuples whose object is `object`.
+    pub(super) fn labels_on(&self, object: Id) -> impl Iterator<Item = Id> {
+        [Relation::Users, Relation::Usersets]
+            .into_iter()
+            .flat_map(move |it| self.labels(it, object))
+    }
+
     /// At least the labels that one set had before the request. Unlike [`Self::labels`], it walks
     /// no tuples that await a sweep.
     pub(super) fn possible_labels(&self, relation: Relation, from: Id) -> impl Iterator<Item = Id> {

@@ -24,10 +24,20 @@ struct Census<'a> {
     paths: Paths<'a>,
     /// Whether any walk has met a [team](is_team), or a member whom another spelling keeps in.
     has_met_doubt: bool,
+    /// Those of the last walk on whom others have relations, if any model lets them.
+    principals: Option<Vec<Id>>,
 }
 
-/// Settles each suspension that was followed down to people, and to nothing but people.
-pub(super) fn count_people(evidence: &Evidence<'_>, claims: &mut [Claim], receipt: &mut Receipt) {
+/// Settles each suspension that was followed down to people, and to nothing but people, and claims that
+/// nobody acts through those.
+pub(super) fn count_people(
+    evidence: &Evidence<'_>,
+    claims: &mut Vec<Claim>,
+    receipt: &mut Receipt,
+) {
+    if !claims.iter().any(|it| matches!(it.intent, Intent::Suspend(_))) {
+        return;
+    }
     let states @ [_, state] = evidence.states;
     states.iter().for_each(|it| it.allow_steps(STEPS + STEPS_PER_CHANGE * claims.len()));
     let mut census = Census {
@@ -36,7 +46,14 @@ pub(super) fn count_people(evidence: &Evidence<'_>, claims: &mut [Claim], receip
         people: 0,
         paths: Paths::new(state),
         has_met_doubt: false,
+        principals: state
+            .stores
+            .labels
+            .values()
+            .any(|it| it.name.starts_with("user#"))
+            .then(Vec::new),
     };
+    let mut further = Vec::new();
     let mut reached_somebody = HashSet::default();
     for claim in select(state, claims, |it| matches!(it, Intent::Suspend(_))) {
         let Intent::Suspend(suspension) = claim.intent else { continue };
@@ -74,7 +91,10 @@ pub(super) fn count_people(evidence: &Evidence<'_>, claims: &mut [Claim], receip
             claim.intent = Intent::Settled;
         }
         receipt.people_reached = Some(census.people);
+        let principals = census.principals.iter_mut().flat_map(|it| it.drain(..));
+        further.extend(principals.map(|it| Claim { intent: Intent::NoDelegates(it), ..*claim }));
     }
+    claims.extend(further);
     // One change can suspend several spellings of a name.
     receipt.reached_nobody.retain(|change| !reached_somebody.contains(change));
     receipt.reached_nobody.dedup();
@@ -133,6 +153,10 @@ impl Census<'_> {
             let is_team = is_team(state, subject);
             if !is_team && unvisited.len() == waiting && !state.is_exhausted() {
                 self.people += 1;
+                if let Some(principals) = &mut self.principals {
+                    let spellings = state.other_spellings(subject).chain([subject]);
+                    principals.extend(spellings.filter(|&it| state.labels_on(it).next().is_some()));
+                }
             }
             // The change's own claims cover the other spelling of its own name.
             if is_team || (subject != top && self.is_spared(subject)) {

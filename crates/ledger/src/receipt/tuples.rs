@@ -4,6 +4,7 @@
 //! object. A relation that subtracts the tuple is expected to move the other way. A removal or a
 //! block is then followed, through usersets and links, to every other object on which it counts.
 
+mod delegates;
 mod endings;
 mod grants;
 mod inquiry;
@@ -180,6 +181,7 @@ impl<'a> Judge<'a> {
                 }
             }
             (Intent::NoSuchTuple, Some(key)) => self.no_such_tuple(change, key)?,
+            (Intent::NoDelegates(person), _) => self.delegates(change, person)?,
             (Intent::NoWildcard(subject), _) => self.wildcards(change, subject)?,
             _ => return Err(Unchecked),
         }

@@ -268,7 +268,7 @@ impl<'a> Judge<'a> {
         &self.state.stores.labels[&model.labels[place]]
     }
 
-    fn note_rows(&mut self, change: u32, store: &Store, label: &Label) {
+    pub(super) fn note_rows(&mut self, change: u32, store: &Store, label: &Label) {
         self.receipt.note_unseen(Unseen {
             change,
             store: self.state.stores.name_for(store),

@@ -1,6 +1,6 @@
 //! A verdict goes by the facts and the rules, whatever their names, and whoever a search happens to find.
 
-use inforce_api::WriteVerdict::{self, Unverified, Verified};
+use inforce_api::WriteVerdict::{self, AccessRemains, Unverified, Verified};
 use inforce_api::{WriteRequest, time};
 use inforce_ledger::Request;
 use serde_json::{Value, json};
@@ -146,4 +146,34 @@ fn a_removal_answers_for_everybodys_sessions_only_if_its_subject_stands_for_othe
         let mut node = clinic(&["user:mora author chart:1", "user:sam delegate user:mora"]);
         assert_eq!(json!(losers(&mut node, change.clone())), json!(expected), "{change}");
     }
+}
+
+#[test]
+fn a_suspension_names_the_access_that_still_runs_through_somebody_whom_it_locks_out() {
+    let suspend = |subject| json!({"op": "suspend", "subject": subject});
+    let [author, delegate] = ["user:mora author chart:1", "user:sam delegate user:mora"];
+    for suspended in ["mora", "user:mora", "firm"] {
+        let cases: [(&[&str], Option<Value>, _); 5] = [
+            (&[author, delegate], None, AccessRemains),
+            (&[author, delegate], Some(change("delete_tuple", delegate)), Verified),
+            (&[author, delegate], Some(suspend("sam")), Verified),
+            (&["user:mora treats chart:1", delegate], None, Verified),
+            (&[author, "user:sam delegate user:bo"], None, Verified),
+        ];
+        for (tuples, also, expected) in cases {
+            let mut node = clinic(tuples);
+            node.send(json!([{"op": "join", "subject": "mora", "group": "firm"}])).unwrap();
+            let receipt = node.receipt([suspend(suspended)].into_iter().chain(also).collect());
+            assert_eq!(receipt.verdict(), expected, "{suspended} {tuples:?}");
+            for finding in receipt.still_allowed {
+                let check =
+                    json!({"subject": "user:sam", "action": "typist", "resource": "chart:1"});
+                assert_eq!(json!(finding.check), check);
+            }
+        }
+    }
+    let mut node = clinic(&["user:mora treats chart:1", delegate]);
+    node.send(json!([{"op": "supply", "store": "s", "relation": "chart#author"}])).unwrap();
+    let unseen = node.receipt(json!([suspend("mora")])).unseen;
+    assert_eq!(unseen.first().and_then(|it| it.supplied.as_deref()), Some("chart#author"));
 }
