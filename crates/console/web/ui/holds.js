@@ -20,7 +20,12 @@ export const mayBeOpen = ({ holds }) =>
 /** @param {{ holds?: Holds }} reply */
 export function sessions({ holds }) {
   if (!holds) return;
-  const { closed, unconfirmed, servers_missing: missing = 0, unheard_end_within_ms: ms = 0 } = holds;
+  const {
+    closed,
+    unconfirmed,
+    servers_missing: missing = 0,
+    unheard_end_within_ms: ms = 0,
+  } = holds;
   const unheard = holds.servers_unheard - missing;
   return [
     unconfirmed > 0 &&
