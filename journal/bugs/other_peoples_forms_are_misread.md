@@ -13,7 +13,7 @@ State: mended.
 | a JSON array for an AuthZEN object | read as its fields, in order | a 400 |
 | the expiry `9999-12-31T23:59:59Z` | a message about an overflow | It counts as the last time that there is, a day earlier. |
 | Markdown's rule `:---` in a grants file | a grant | skipped |
-| `#N/A` or `NULL` in a grants file | a subject | refused, unless it is quoted |
+| `#N/A`, `NULL` or `**ana**` in a grants file | a subject | refused, unless it is quoted |
 | a first column of row numbers | "exactly 3 fields" | skipped. Any other stray cell is named. |
 
 **Cause.** Each reader knew the forms that its author had seen.

@@ -38,14 +38,18 @@ fn looks_damaged(name: &str) -> bool {
     name.contains(|it: char| it.is_control() && it != '\t' || it == char::REPLACEMENT_CHARACTER)
 }
 
-/// Whether a spreadsheet, a database or a script writes `name` for a value that it lacks. It must then be quoted.
-fn looks_missing(name: &str) -> bool {
-    match name {
-        "#N/A" | "#NAME?" | "N/A" | "NA" | "<NA>" | "NaN" | "None" | "undefined" => true,
-        "NULL" | "null" | "(null)" | "[NULL]" | "\\N" => true,
+/// Why `name` is more likely some tool's notation than a name, if it is. It must then be quoted.
+fn notation_in(name: &str) -> Option<&'static str> {
+    let is_between = |start: &str, end: &str| name.starts_with(start) && name.ends_with(end);
+    let is_missing = matches!(name, "#N/A" | "#NAME?" | "N/A" | "NA" | "<NA>" | "NaN" | "None")
+        || matches!(name, "NULL" | "null" | "(null)" | "[NULL]" | "\\N" | "undefined")
         // Such as `#REF!` and `#DIV/0!`, in any language.
-        _ => name.starts_with('#') && name.ends_with('!'),
+        || is_between("#", "!");
+    if is_missing {
+        return Some("stands for a missing value: fill it in");
     }
+    let is_marked = is_between("`", "`") || is_between("**", "**") || name.contains("\\_");
+    (is_marked && name.len() > 2).then_some("has Markdown's marks: remove them")
 }
 
 fn quoted(cell: &str) -> String {

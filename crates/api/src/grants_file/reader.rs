@@ -3,9 +3,7 @@
 use std::io::Read;
 
 use super::rows::{Cell, Quoting, Rows};
-use super::{
-    BadRow, COLUMNS, EXPORT_HEADER, REPORT_COLUMN, looks_damaged, looks_missing, unpadded,
-};
+use super::{BadRow, COLUMNS, EXPORT_HEADER, REPORT_COLUMN, looks_damaged, notation_in, unpadded};
 use crate::{Grant, Name};
 
 const NO_HEADER: &str = "the header must be `subject,action,resource`";
@@ -146,7 +144,7 @@ impl Header {
         }
     }
 
-    /// An export has only names that a cluster has held, so none of them stands for a missing value.
+    /// An export has only names that a cluster has held, so none of them is mere notation.
     fn names<'a>(
         self,
         cells: impl Iterator<Item = Cell<'a>>,
@@ -160,18 +158,15 @@ impl Header {
             }
             let text = unpadded(cell.text);
             match self.places.iter().position(|&it| it == place) {
-                Some(column)
-                    if looks_missing(text) && cell.quoting == Quoting::Bare && !is_exported =>
-                {
-                    return Err(format!(
-                        "{}: {text:?} stands for a missing value: fill it in, or quote the name if it is right",
-                        COLUMNS[column]
-                    ));
-                }
                 Some(column) => {
-                    let name =
-                        self.name(&cell).map_err(|why| format!("{}: {why}", COLUMNS[column]));
-                    names[column] = Some(name?);
+                    let blame = |why: String| format!("{}: {why}", COLUMNS[column]);
+                    let may_be_notation = cell.quoting == Quoting::Bare && !is_exported;
+                    if let Some(why) = notation_in(text).filter(|_| may_be_notation) {
+                        return Err(blame(format!(
+                            "{text:?} {why}, or quote the name if it is right"
+                        )));
+                    }
+                    names[column] = Some(self.name(&cell).map_err(blame)?);
                 }
                 None if text.is_empty() => {}
                 // pandas and R number the rows in a first column that has no name.

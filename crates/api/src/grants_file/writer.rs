@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::io::{self, BufWriter, Write};
 
 use super::{
-    BUFFER_BYTES, COLUMNS, EXPORT_HEADER, REPORT_COLUMN, looks_damaged, looks_missing, quoted,
+    BUFFER_BYTES, COLUMNS, EXPORT_HEADER, REPORT_COLUMN, looks_damaged, notation_in, quoted,
     unpadded,
 };
 
@@ -45,8 +45,9 @@ impl<W: Write> GrantsWriter<W> {
             writeln!(self.file, "{}", if self.is_export { EXPORT_HEADER } else { &header })?;
         }
         for (name, end) in [(subject, b","), (action, b","), (resource, b"\n")] {
-            let is_doubtful =
-                unpadded(name).len() < name.len() || looks_damaged(name) || looks_missing(name);
+            let is_doubtful = unpadded(name).len() < name.len()
+                || looks_damaged(name)
+                || notation_in(name).is_some();
             if is_doubtful || self.dialect.should_quote(name.as_bytes()) {
                 self.file.write_all(quoted(name).as_bytes())?;
             } else {
