@@ -60,8 +60,13 @@ pub struct Status {
     #[schema(value_type = u32)]
     pub version: Version,
     /// If the answering node's release has a newer version: up to 12 members that lack it, or are
-    /// nodes that it cannot reach. The version rises once there are none.
+    /// nodes that it cannot reach. The version rises once there are none, and servers hold it back
+    /// only for the nodes' `--upgrade-trial`.
     pub upgrade_waits_for: Vec<String>,
+    /// The servers whose agent or private cache is of an older release than the answering node, and
+    /// so lacks its fixes. Those that have no link to this node are listed as "a server of RELAY".
+    #[serde(default)]
+    pub older_servers: Vec<String>,
     /// The API tokens that need replacing, soonest first. Without `operate`, only your own.
     pub token_warnings: Vec<TokenWarning>,
     /// The identity providers that are turned away, and so deactivate nobody. Needs `operate`.

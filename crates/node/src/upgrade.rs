@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use inforce_link::{Credentials, Identity};
-use inforce_protocol::{NodeAddress, RelayId, Version};
+use inforce_protocol::{CacheName, NodeAddress, RelayId, Version};
 use inforce_state::command::Command;
 use tokio::time::sleep;
 
@@ -33,8 +33,10 @@ const SETTLING: Duration = Duration::from_secs(10);
 pub(crate) struct Laggards {
     /// Each node, relay or operator that has an older link to it, and each node that has none.
     pub(crate) awaited: BTreeSet<String>,
-    /// Each server that has an older link to it, and each other relay that has such a server.
-    pub(crate) servers: BTreeSet<String>,
+    /// Each server that has an older link to it.
+    pub(crate) servers: BTreeSet<CacheName>,
+    /// Each other relay that has such a server.
+    pub(crate) relays: BTreeSet<RelayId>,
 }
 
 impl Laggards {
@@ -51,11 +53,11 @@ impl Laggards {
         let older = links.iter().filter(|(_, spoken)| *spoken < version).map(|it| it.0.clone());
         let (servers, older): (Vec<_>, Vec<_>) = older.partition(|it| it.server().is_some());
         let relays = leases.oldest_versions().into_iter().filter(|(_, spoken)| *spoken < version);
-        let relays = relays.filter(|(relay, _)| *relay != RelayId::Node(leases.name));
-        let elsewhere = relays.map(|(relay, _)| format!("a server of {relay}"));
+        let relays = relays.map(|it| it.0).filter(|relay| *relay != RelayId::Node(leases.name));
         Self {
             awaited: absent.chain(older).map(|member| member.to_string()).collect(),
-            servers: servers.iter().map(Identity::to_string).chain(elsewhere).collect(),
+            servers: servers.iter().filter_map(Identity::server).collect(),
+            relays: relays.collect(),
         }
     }
 }
@@ -80,7 +82,7 @@ impl Trial {
             *self = Self::new(self.length, now);
             return false;
         }
-        if !laggards.servers.is_empty() {
+        if !laggards.servers.is_empty() || !laggards.relays.is_empty() {
             self.older_at = now;
         }
         now >= self.awaited_at + self.length || now >= self.older_at + SETTLING
@@ -122,10 +124,12 @@ mod tests {
     fn over(node: impl Fn(u64) -> bool, server: impl Fn(u64) -> bool) -> Vec<u64> {
         let start = Instant::now();
         let mut trial = Trial::new(Duration::from_secs(3_600), start);
-        let named = |lags: bool| BTreeSet::from_iter(lags.then(|| "it".to_owned()));
         let is_over = |&second: &u64| {
-            let laggards =
-                Laggards { awaited: named(node(second)), servers: named(server(second)) };
+            let laggards = Laggards {
+                awaited: node(second).then(|| "node-1".to_owned()).into_iter().collect(),
+                servers: server(second).then(|| "web".parse().unwrap()).into_iter().collect(),
+                relays: BTreeSet::new(),
+            };
             trial.is_over(&laggards, start + Duration::from_secs(second))
         };
         (0..=5_000).filter(is_over).collect()

@@ -49,6 +49,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
         .chain(status.sealed.then(|| SEALED.to_owned()))
         .chain(parts)
         .chain(missing_servers(&status))
+        .chain(older_servers(&status))
         .chain(stopped_providers(&status))
         .chain(unidentified(&status))
         .chain(tokens(&status));
@@ -141,6 +142,14 @@ fn missing_servers(status: &Status) -> Option<String> {
                   Start or reconnect its agent. If its applications have stopped for good, run \
                   `inforce strike-off NAME`.";
     let listed = table(["MISSING SERVER"], names.iter().map(|it| [it.to_string()]));
+    (!names.is_empty()).then(|| format!("{listed}\n\n{advice}"))
+}
+
+fn older_servers(status: &Status) -> Option<String> {
+    let names = &status.older_servers;
+    let advice = "Each has an agent or a private cache of the last release, and lacks the fixes that \
+                  the changelog lists. Upgrade it, and the SDKs of its applications.";
+    let listed = table(["OLDER SERVER"], names.iter().map(|it| [harmless(it)]));
     (!names.is_empty()).then(|| format!("{listed}\n\n{advice}"))
 }
 

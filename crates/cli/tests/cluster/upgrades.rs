@@ -107,7 +107,7 @@ async fn a_node_that_is_down_holds_the_version_back_and_only_servers_may_stay_be
 }
 
 #[tokio::test]
-async fn a_new_cluster_has_the_newest_version_whatever_its_servers_speak() {
+async fn a_new_cluster_has_the_newest_version_and_names_its_older_servers() {
     let cluster = Cluster::start_with(|config| {
         config.servers = 1;
         config.server.args = vec![oldest_only()];
@@ -115,6 +115,15 @@ async fn a_new_cluster_has_the_newest_version_whatever_its_servers_speak() {
     let cluster = cluster.await;
     cluster.write([reader("ana").grant()]).await;
     eventually("it rises", async || versions(&cluster).await == [Version::NEWEST; 3]).await;
+    let older = async |node| cluster.client.only(node).status().await.unwrap().older_servers;
+    for node in 0..3 {
+        eventually("it is named", async || older(node).await == ["server-1"]).await;
+    }
+    let shown = cluster.inforce("status").run().await.succeeded();
+    assert!(shown.contains("OLDER SERVER\nserver-1\n"), "{shown}");
+    upgrade(&cluster.server(0)).await;
+    cluster.wait_for_servers(&cluster.servers()).await.unwrap();
+    eventually("it is named no more", async || older(0).await.is_empty()).await;
 }
 
 /// Release 0.1 reports this alert as "no wire version in common".

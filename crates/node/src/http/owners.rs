@@ -108,6 +108,7 @@ pub(super) fn status_for_owner(whole: Status) -> Status {
         delaying: Vec::new(),
         leases: None,
         upgrade_waits_for: Vec::new(),
+        older_servers: Vec::new(),
         stopped_providers: Vec::new(),
         unidentified_administrators: Vec::new(),
         size: None,

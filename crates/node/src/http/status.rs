@@ -13,7 +13,7 @@ use inforce_protocol::{NodeAddress, NodeName, Position, Roster, Standing, Versio
 use inforce_state::{AppliedRights, FoundingKind};
 
 pub(super) use self::fleet::Listed;
-use self::fleet::relay_status;
+use self::fleet::{older_servers, relay_status};
 use super::Api;
 use crate::upgrade::Laggards;
 
@@ -39,6 +39,8 @@ impl Api {
         let hears = |node: &NodeName| self.state_of(node) != NodeState::Unreachable;
         let grants = |node: &NodeName| self.leases.service_of(node).is_some_and(|it| it.granting);
         let listed: Vec<_> = caches.iter().map(Listed::status).collect();
+        let leased = listed.iter().filter(|it| it.lease_left_ms > 0);
+        let (upgrade_waits_for, older_servers) = self.laggards(&membership.nodes, caches);
         Status {
             node: self.node.name(),
             state,
@@ -70,9 +72,7 @@ impl Api {
                 .iter()
                 .map(|node| self.status_of(node, &membership.roster))
                 .collect(),
-            leases: LeaseLengths::of(
-                listed.iter().filter(|it| it.lease_left_ms > 0).map(|it| it.lease_ms),
-            ),
+            leases: LeaseLengths::of(leased.map(|it| it.lease_ms)),
             relays: self.leases.relays().iter().map(relay_status).collect(),
             caches: listed,
             scopes: Vec::new(),
@@ -84,7 +84,8 @@ impl Api {
                 .collect(),
             version: self.node.credentials.cluster_version(),
             size: Some(rights.size),
-            upgrade_waits_for: self.upgrade_waits_for(&membership.nodes),
+            upgrade_waits_for,
+            older_servers,
             stopped_providers: self.stopped_providers(&rights),
             unidentified_administrators: rights.unidentified(),
             token_warnings: self.token_expiry.warnings(
@@ -157,14 +158,14 @@ impl Api {
         })
     }
 
-    fn upgrade_waits_for(&self, nodes: &[NodeAddress]) -> Vec<String> {
+    /// Whom the cluster version waits for, and the older servers.
+    fn laggards(&self, nodes: &[NodeAddress], caches: &[Listed]) -> (Vec<String>, Vec<String>) {
         let credentials = &self.node.credentials;
-        if credentials.cluster_version() == Version::NEWEST {
-            return Vec::new();
-        }
-        let Laggards { awaited, servers } =
-            Laggards::of(Version::NEWEST, credentials, &self.leases, nodes);
-        awaited.into_iter().chain(servers).take(WAITING_NAMED).collect()
+        let laggards = Laggards::of(Version::NEWEST, credentials, &self.leases, nodes);
+        let servers = older_servers(&laggards, caches);
+        let awaited = laggards.awaited.iter().chain(&servers).take(WAITING_NAMED);
+        let waits = credentials.cluster_version() < Version::NEWEST;
+        (awaited.filter(|_| waits).cloned().collect(), servers)
     }
 
     /// Which caches have `position`, and which it waits for. It is for people to watch: what is

@@ -1,7 +1,11 @@
 //! Relays and caches, from the protocol's views of them to the API's.
 
+use std::collections::BTreeSet;
+
 use inforce_api::{CacheState, CacheStatus, Delay, RelayState, RelayStatus};
-use inforce_protocol::{CacheView, Position, RelayId, RelayView, SiteName, Standing};
+use inforce_protocol::{CacheName, CacheView, Position, RelayId, RelayView, SiteName, Standing};
+
+use crate::upgrade::Laggards;
 
 /// A cache, and the relay that it follows.
 pub(in crate::http) struct Listed {
@@ -44,6 +48,14 @@ impl Listed {
             lease_left_ms: self.view.lease_left.as_millis() as u64,
         }
     }
+}
+
+/// A relay that has older servers is named only if none of its servers is.
+pub(super) fn older_servers(laggards: &Laggards, caches: &[Listed]) -> Vec<String> {
+    let named = caches.iter().filter(|it| laggards.servers.contains(&it.view.name));
+    let explained = BTreeSet::from_iter(named.map(|it| it.relay));
+    let relays = laggards.relays.difference(&explained).map(|it| format!("a server of {it}"));
+    laggards.servers.iter().map(CacheName::to_string).chain(relays).collect()
 }
 
 pub(super) fn relay_status(relay: &RelayView) -> RelayStatus {
