@@ -1,12 +1,18 @@
 //! What one incarnation of a cache leaves to the next.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use inforce_index::machine::HostWatch;
-use inforce_index::{Predecessor, RESTART_WAIT, boottime};
+use inforce_index::{LONGEST_RESTART, Predecessor, RESTART_WAIT, boottime};
 use inforce_protocol::{Moment, NodeAddress, Token};
+use tokio::time::timeout;
 
 use crate::Config;
 use crate::records::Records;
 use crate::suppliers::Suppliers;
+
+const PROLONG_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Handover {
     /// The nodes to load from.
@@ -32,6 +38,20 @@ impl Handover {
             suppliers: Suppliers::new(config.dialer.credentials().clone()),
             downloaded: None,
             predecessor: None,
+        }
+    }
+
+    /// Does `work` whose time the waiting checks are not to count, as [`RESTART_WAIT`] says.
+    pub(crate) async fn while_checks_wait<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        let until = boottime() + LONGEST_RESTART;
+        loop {
+            let began = boottime();
+            if let Ok(done) = timeout(PROLONG_EVERY, &mut work).await {
+                return done;
+            }
+            let waited = boottime().min(until).since(began);
+            self.predecessor.iter().for_each(|it| it.prolong(waited));
         }
     }
 

@@ -212,7 +212,7 @@ impl Supervisor {
         handover: &mut Handover,
     ) -> Result<State, CacheError> {
         let path = self.config.layout.path();
-        let mut checkpoint = checkpoints.load(path).await;
+        let mut checkpoint = handover.while_checks_wait(checkpoints.load(path)).await;
         // A crash may have undone the removal of a checkpoint whose history the cache had left (H1).
         let is_barred = |state: &mut State| match state.is_doubtful {
             true => !handover.records.foundings().allows(state.head.history.origin()),

@@ -77,7 +77,9 @@ pub use reader::Reader;
 pub use region::custody::check_place;
 pub use region::mapping::UnforkedFlag;
 pub use region::os::boottime;
-pub use region::place::{Predecessor, RESTART_WAIT, close_abandoned, is_abandoned};
+pub use region::place::{
+    LONGEST_RESTART, Predecessor, RESTART_WAIT, close_abandoned, is_abandoned,
+};
 pub use region::seal::Seal;
 pub use relate::filter::FilterQuestion;
 #[cfg(target_os = "linux")]

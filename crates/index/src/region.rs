@@ -95,13 +95,13 @@ impl Region {
     ///
     /// To a reader that is in the middle of a check this is reuse like any other: it reads zeroes,
     /// finds the horizon past its position, looks again and refuses.
-    pub(crate) fn free(&self) {
+    pub(crate) fn free(&self, after_slice: impl FnMut()) {
         let (Ok(header), Some(file)) = (self.header(), self.mapping.file()) else {
             return;
         };
         header.horizon().publish(u64::MAX);
         before_reuse();
-        os::deallocate(file, HEADER_BYTES);
+        os::deallocate(file, HEADER_BYTES, after_slice);
     }
 
     /// Makes the region `words` long, or says how much room that would take.

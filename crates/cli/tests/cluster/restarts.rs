@@ -1,15 +1,18 @@
-//! An agent's HTTP port through a planned restart, with the test in the place of systemd.
+//! A planned restart of an agent, with the test in the place of systemd.
 
 use std::cell::Cell;
+use std::fs;
 use std::io::IoSliceMut;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use reqwest::{Client, Method};
+use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
@@ -86,4 +89,28 @@ async fn a_planned_restart_of_an_agent_fails_no_check_over_http() {
         }
     };
     tokio::join!(restart, work, join_all([0, 0, 1, 1].map(&check)));
+}
+
+/// A pipe stands for the checkpoint of 300 million grants.
+#[tokio::test]
+async fn a_check_waits_for_as_long_as_the_checkpoint_takes_to_read() {
+    let cluster = Cluster::start(1).await;
+    let server = cluster.server(0);
+    cluster.write([reader("ana").grant()]).await;
+    let path = server.data.join("checkpoint");
+    eventually("it has a checkpoint", async || path.exists()).await;
+    let checkpoint = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    mkfifoat(CWD, &path, Mode::RUSR | Mode::WUSR).unwrap();
+    let mut worker = Worker::with_grace(&server.cache);
+    assert_eq!(worker.check(&reader("ana")).await, Answer::Allow);
+
+    server.stop().await;
+    server.start().unwrap();
+    let slow_disk = std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(7));
+        fs::write(path, checkpoint).unwrap();
+    });
+    assert_eq!(worker.check(&reader("ana")).await, Answer::Allow);
+    slow_disk.join().unwrap();
 }

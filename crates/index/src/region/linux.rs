@@ -161,11 +161,17 @@ pub(crate) fn allocate(file: &File, map: &MmapRaw, start: usize, length: usize) 
     Ok(())
 }
 
-/// Gives back the pages from `start` on. Where a file system cannot, the last mapping's end does.
-pub(crate) fn deallocate(file: &File, start: u64) {
+/// Gives back the pages from `start` on, and calls `after_slice` every so often. Where a file system
+/// cannot, the last mapping's end does.
+pub(crate) fn deallocate(file: &File, start: u64, mut after_slice: impl FnMut()) {
+    // 0.1 s of work on a busy virtual machine.
+    const SLICE_BYTES: usize = 256 << 20;
     let Ok(metadata) = file.metadata() else { return };
     let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    fallocate(file, hole, start, metadata.len().saturating_sub(start)).ok();
+    for from in (start..metadata.len()).step_by(SLICE_BYTES) {
+        fallocate(file, hole, from, (metadata.len() - from).min(SLICE_BYTES as u64)).ok();
+        after_slice();
+    }
 }
 
 pub(crate) fn keep_out_of_core_dumps(map: &MmapRaw) {

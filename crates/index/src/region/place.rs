@@ -12,8 +12,15 @@ use super::mapping::Access;
 use super::{FileId, Region, os};
 use crate::{OpenError, WriteError, boottime, gate};
 
-/// How long after a region's lapse its checks wait for a successor that is loading.
+/// How long after a region's lapse its checks wait for a successor that is starting.
+///
+/// Two steps of a restart take longer the larger the state is: freeing the old region, and reading the
+/// checkpoint. Neither needs another machine, so their time is not counted. The agent that does them
+/// keeps moving the lapse forward, which only says how long to wait and lets no check be answered.
 pub const RESTART_WAIT: Duration = Duration::from_secs(5);
+
+/// The longest that one check waits for a restart, with those steps.
+pub const LONGEST_RESTART: Duration = Duration::from_secs(60);
 
 /// Whether the writer of the region at `place` has died, and nobody is taking over. A stalled writer
 /// still holds its lock.
@@ -43,6 +50,11 @@ impl Predecessor {
     pub fn lapse(&self) -> Moment {
         let header = self.region.header().ok().filter(|_| self.is_of_this_boot);
         header.map_or(Moment::ZERO, |header| gate::lapse_by(header, boottime()))
+    }
+
+    /// Has its checks wait this much `longer`.
+    pub fn prolong(&self, longer: Duration) {
+        _ = self.region.header().map(|header| gate::prolong(header, longer));
     }
 
     /// Tells its checks that the cache is starting, until this is dropped or the process dies.
@@ -83,6 +95,6 @@ pub fn close_abandoned(place: &Path) -> Result<Option<Predecessor>, WriteError> 
     let is_of_this_boot = region.label.clock.boot == Clock::of_this_process()?.boot;
     let closed = Predecessor { region, is_of_this_boot };
     gate::shut(closed.region.header()?, closed.lapse());
-    closed.region.free();
+    closed.region.free(|| ());
     Ok(Some(closed))
 }

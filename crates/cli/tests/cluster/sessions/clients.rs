@@ -146,3 +146,15 @@ async fn a_killed_hold_takes_its_command_and_all_that_it_started() {
         eventually(victims, async || [keeper, shell, job].into_iter().all(has_ended)).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the restart has ended it")]
+async fn known_issue_a_clean_restart_of_an_agent_ends_its_sessions() {
+    let cluster = server().await;
+    let holds = Holds::open(&cluster.server(0).cache);
+    let (_hold, mut revoked) = hold(&holds, "ana").unwrap().unwrap();
+    cluster.server(0).stop().await;
+    cluster.server(0).start().unwrap();
+    eventually("a new stream opens", async || matches!(hold(&holds, "bo"), Ok(Some(_)))).await;
+    assert!(revoked.try_recv().is_err(), "the restart has ended it");
+}
