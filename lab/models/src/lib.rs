@@ -6,7 +6,9 @@
 //! breaks it, and that the model can make progress, since one that does nothing is safe too.
 
 pub mod foundings;
+pub mod proofs;
 pub mod relays;
+mod rosters;
 mod search;
 pub mod stages;
 

@@ -12,6 +12,7 @@ mod tests;
 
 use self::relay::Relay;
 use crate::Model;
+use crate::rosters::Rosters;
 
 const MAX_NODES: usize = 3;
 const MAX_REQUESTS: usize = 2;
@@ -172,26 +173,19 @@ impl Relays {
     }
 
     fn last(&self) -> u8 {
-        self.rosters.len() as u8 - 1
+        Rosters(self.rosters).last()
     }
 
     fn roster(&self, position: u8) -> &[usize] {
-        self.rosters[usize::from(position)]
+        Rosters(self.rosters).at(position)
     }
 
     fn changes_roster(&self, position: u8) -> bool {
-        self.roster(position) != self.roster(position - 1)
+        Rosters(self.rosters).change_at(position)
     }
 
-    /// R1: the roster before a position vouches for it, and for each change of roster on the way.
     fn acknowledged(&self, state: &State) -> Option<u8> {
-        let is_vouched = |position: u8| {
-            let roster = self.roster(position - 1);
-            let vouches = roster.iter().filter(|&&it| state.nodes[it].vouched >= position);
-            vouches.count() > roster.len() / 2
-        };
-        let is_reached = |end| (1..end).all(|it| !self.changes_roster(it) || is_vouched(it));
-        (1..=self.last()).rfind(|&it| is_vouched(it) && is_reached(it))
+        Rosters(self.rosters).in_force(|node| state.nodes[node].vouched)
     }
 
     fn tick(&self, state: &mut State, relay_runs: bool, cache_runs: bool) {
@@ -245,18 +239,6 @@ impl Relays {
             take(Step::CheckBegins, &|it| it.check = self.acknowledged(state));
         }
     }
-
-    /// Nodes that are in the same rosters differ only in their names, so one order stands for all.
-    fn sort_alike(&self, nodes: &mut [Node; MAX_NODES]) {
-        for first in 0..MAX_NODES {
-            for second in first + 1..MAX_NODES {
-                let is_alike = |it: &&[usize]| it.contains(&first) == it.contains(&second);
-                if nodes[second] < nodes[first] && self.rosters.iter().all(is_alike) {
-                    nodes.swap(first, second);
-                }
-            }
-        }
-    }
 }
 
 impl State {
@@ -296,7 +278,7 @@ impl Model for Relays {
             let mut next = *state;
             change(&mut next);
             next.forget_the_past();
-            self.sort_alike(&mut next.nodes);
+            Rosters(self.rosters).sort_alike(&mut next.nodes, 0);
             take(step, next);
         };
         for relay_runs in [true, !self.relay_pauses] {
@@ -306,7 +288,7 @@ impl Model for Relays {
                 });
             }
         }
-        for index in (0..MAX_NODES).filter(|node| self.rosters.iter().any(|it| it.contains(node))) {
+        for index in (0..MAX_NODES).filter(|&node| Rosters(self.rosters).has(node)) {
             self.node_steps(state, index, take);
         }
         self.relay_steps(state, take);
