@@ -89,3 +89,13 @@ No rule of the caches' can come in time. In 14 variants of one that spaces reque
 
 So a design exists that refuses nothing in this scene. It was not kept, since 4 of the protocol's tests then fail, among them those of a stampede and of a fleet whose servers are all slow.
 Only ranges are reported, so the relay cannot tell a full line from slow or frozen caches, and throttles the leases and answers that they need. It would take a receipt for every grant, and runs of real fleets on an idle machine.
+
+## In the simulation
+
+The simulation's relays now [have finite CPU time](../making-overload-visible.md). Three tests in its `overload/tests.rs` are expected to fail:
+
+| test | what it sees today |
+| --- | --- |
+| `known_issue_late_answers_raise_the_caches_rate_of_messages` | When busy relays stall for 0.8 s, the caches send 6,831 messages in place of 2,926. |
+| `known_issue_a_server_that_stalls_lengthens_its_own_lease` | After 5 stalls of 50 ms, its lease reaches 76 ms ahead, and its peers' 25. Every write waits for that when it next fails. |
+| `known_issue_a_crowd_whose_relays_are_suddenly_100_times_slower_refuses_checks` | 250 healthy caches refuse 255 checks in 4 s, although each could have a turn every 200 ms. |

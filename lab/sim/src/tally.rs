@@ -100,6 +100,7 @@ pub(crate) enum Count {
     HoldsEndedForWantOfALease,
     OpenHoldsOnUnheardServers,
     OpenSessionsOnMissingServers,
+    PassesThatARelayCouldNotFinish,
 }
 
 impl Count {
@@ -111,8 +112,10 @@ impl Count {
             Scene::Foundings
         } else if self < Self::HoldsClosed {
             Scene::Pauses
-        } else {
+        } else if self < Self::PassesThatARelayCouldNotFinish {
             Scene::Holds
+        } else {
+            Scene::Overload
         }
     }
 }

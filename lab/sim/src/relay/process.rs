@@ -326,6 +326,7 @@ impl Process {
         }
         self.give_turns(env, machine, index);
         let thread = &mut self.threads[index];
+        env.tally.add(Count::PassesThatARelayCouldNotFinish, thread.pass.is_full().into());
         let spent = std::mem::take(&mut thread.pass).spent(env.cost);
         if !spent.is_zero() {
             thread.paused = Some(Vec::new());
