@@ -33,6 +33,14 @@ The restored state gets the operator's `crl.pem`, the authority's, and all that 
 
 That also keeps a mistaken revocation, which `--until` used to take back. A certificate can be issued anew, and a thief who is let back in reads everything.
 
+A restore also believes no backup that a node on the authority's list has signed. It used to read only the operator's copy.
+
+## Fix: commands heed the list over https
+
+By default a node serves https with its own certificate, so whoever had stolen its key could take administrators' tokens even after its revocation. A command now heeds the `crl.pem` beside its `ca.pem`. reqwest's own support for lists refuses every certificate whose authority has none, which would have broken a node that serves https under another authority. So the client builds its own verifier, and only if there is a list.
+
+Browsers, the other SDKs' HTTP clients and a worker's calls to its neighbours still read no list. For neighbours one would not help, since it cannot name an enrolled server, and the region has no room for the log's.
+
 ## No bound for a server that reaches only the thief
 
 We looked for a limit on how long such a server can be fed forgeries. It needs something fresh that only a node can make.
@@ -52,7 +60,7 @@ For the other members, these were rejected:
 | Let servers tell a restored cluster what was revoked. | One hostile server could revoke every node. Signed revocations would allow it, but reach only as far as some server that had heard. |
 | Have a restarted node ask its peers before it admits an operator. | With the peers down, it must either admit him or make `excuse` impossible. With them up, it is already reading their log. |
 
-**Test.** The cluster's `unheard_revocations`.
+**Test.** The cluster's `unheard_revocations`, and `ports::a_command_sends_no_token_to_a_node_that_the_list_beside_its_authority_names`.
 
 **Cost.** While a member is down, these commands take 10 s longer to return, although the revocation is in force at once. Servers that are gone for good and not revoked make each revocation of a node or a relay exit with 3.
 

@@ -35,7 +35,9 @@ use self::budget::{RetryBudget, WINDOW};
 pub use self::error::{BadConfig, Error};
 use self::liveness::{Liveness, until_unanswered};
 pub use self::reads::Export;
-use self::transport::{SILENCE, SILENCE_BEHIND_UPLOADS, SILENCE_BEHIND_WRITES, node_url, to_nodes};
+use self::transport::{
+    SILENCE, SILENCE_BEHIND_UPLOADS, SILENCE_BEHIND_WRITES, node_url, to_nodes, trusting_nodes,
+};
 pub use self::transport::{secure_url, trusting};
 use crate::{
     AGE_HEADER, AT_HEADER, ChangesReply, ORIGIN_HEADER, Outcome, Problem, ProblemKind, SLOW_HEADER,
@@ -103,7 +105,8 @@ impl Client {
         Self::with_authority(urls, token, None)
     }
 
-    /// The same, trusting only the certificate authorities in `pem`, if given.
+    /// The same, trusting only the certificate authorities in `pem`, if given. It may also hold
+    /// their revocation lists.
     pub fn with_authority(
         urls: impl IntoIterator<Item: AsRef<str>>,
         token: &str,
@@ -114,12 +117,12 @@ impl Client {
         if nodes.is_empty() {
             return Err(BadConfig::NoNodes);
         }
-        let probes = trusting(&nodes, pem)?.no_proxy().http1_only().build()?;
+        let speaking = |protocol| trusting_nodes(&nodes, pem, protocol);
+        let probes = speaking("http/1.1")?.no_proxy().http1_only().build()?;
         Ok(Self {
-            http: to_nodes(trusting(&nodes, pem)?, token, SILENCE)?.build()?,
-            hedged_http: to_nodes(trusting(&nodes, pem)?, token, SILENCE_BEHIND_WRITES)?.build()?,
-            upload_http: to_nodes(trusting(&nodes, pem)?, token, SILENCE_BEHIND_UPLOADS)?
-                .build()?,
+            http: to_nodes(speaking("h2")?, token, SILENCE)?.build()?,
+            hedged_http: to_nodes(speaking("h2")?, token, SILENCE_BEHIND_WRITES)?.build()?,
+            upload_http: to_nodes(speaking("h2")?, token, SILENCE_BEHIND_UPLOADS)?.build()?,
             preferred: Arc::default(),
             silent: watch::Sender::default(),
             liveness: Liveness::of(&nodes, &probes).collect(),

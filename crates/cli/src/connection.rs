@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use clap::CommandFactory;
 use inforce_api::client::Client;
 use inforce_api::{AT_REHEARSAL, AT_RETIRED};
+use inforce_link::{CA_FILE, CRL_FILE};
 use inforce_local::ClusterFile;
 
 use crate::failure::BadInput;
@@ -36,7 +37,8 @@ pub(crate) struct Connection {
     /// A file that holds your bearer token, unless INFORCE_TOKEN does.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Trust only these certificate authorities for https, instead of the system's.
+    /// Trust only these certificate authorities for https, instead of the system's. A crl.pem beside
+    /// a ca.pem counts too.
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
     /// Give up on a call after this long, retries included.
@@ -102,7 +104,7 @@ impl Connection {
                 .or(cluster.map(|cluster| cluster.token))
                 .context("give a token, with --token-file or INFORCE_TOKEN")?,
         };
-        let authority = self.ca_file.as_ref().map(read).transpose()?;
+        let authority = self.ca_file.as_ref().map(read_authority).transpose()?;
         let client = Client::with_authority(urls, &token, authority.as_deref().map(str::as_bytes))?;
         let client = match (self.at_rehearsal, self.at_retired) {
             (true, _) => client.at(AT_REHEARSAL),
@@ -122,6 +124,13 @@ impl Connection {
         }
         Ok(if self.urls.is_empty() { all } else { self.urls.clone() })
     }
+}
+
+/// The authorities in `file`. In a member's directory, their revocation list follows them.
+pub(crate) fn read_authority(file: &PathBuf) -> Result<String> {
+    let list =
+        Some(file.with_file_name(CRL_FILE)).filter(|it| file.ends_with(CA_FILE) && it.exists());
+    Ok(read(file)? + "\n" + &list.as_ref().map(read).transpose()?.unwrap_or_default())
 }
 
 pub(crate) fn read(path: &PathBuf) -> Result<String> {

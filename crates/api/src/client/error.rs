@@ -109,4 +109,7 @@ pub enum BadConfig {
     /// The certificate authorities could not be loaded.
     #[error("cannot set up TLS")]
     Tls(#[from] reqwest::Error),
+    /// The revocation lists that came with them could not.
+    #[error("cannot use the list of revoked certificates: {0}")]
+    Revocations(String),
 }

@@ -5,6 +5,11 @@ use std::time::Duration;
 
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, ClientBuilder, Url};
+use rustls::client::WebPkiServerVerifier;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use rustls::{ClientConfig, RootCertStore};
 
 use super::BadConfig;
 
@@ -53,6 +58,44 @@ pub fn trusting(urls: &[Url], pem: Option<&[u8]>) -> Result<ClientBuilder, BadCo
     }
     let Some(pem) = pem else { return Ok(http) };
     Ok(http.tls_certs_only(Certificate::from_pem_bundle(pem)?))
+}
+
+/// As [`trusting`], and refuses a node that a revocation list in `pem` names. Whoever has stolen that
+/// node's key would otherwise be sent the token, and could answer that a revocation is in force.
+///
+/// The client is to speak only `protocol`. reqwest's own support would also refuse every certificate
+/// whose authority has no list.
+pub(super) fn trusting_nodes(
+    urls: &[Url],
+    pem: Option<&[u8]>,
+    protocol: &str,
+) -> Result<ClientBuilder, BadConfig> {
+    let http = trusting(urls, pem)?;
+    let pem = pem.unwrap_or_default();
+    let config = || -> Result<_, Box<dyn std::error::Error>> {
+        let lists: Vec<_> =
+            CertificateRevocationListDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
+        if lists.is_empty() {
+            return Ok(None);
+        }
+        let mut roots = RootCertStore::empty();
+        for authority in CertificateDer::pem_slice_iter(pem) {
+            roots.add(authority?)?;
+        }
+        let provider = CryptoProvider::get_default().expect("`trusting` has installed one");
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone());
+        let verifier = verifier.with_crls(lists).allow_unknown_revocation_status().build()?;
+        let mut config = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .with_webpki_verifier(verifier)
+            .with_no_client_auth();
+        config.alpn_protocols = vec![protocol.into()];
+        Ok(Some(config))
+    };
+    Ok(match config().map_err(|it| BadConfig::Revocations(it.to_string()))? {
+        Some(config) => http.tls_backend_preconfigured(config),
+        None => http,
+    })
 }
 
 pub(super) fn to_nodes(

@@ -57,6 +57,31 @@ async fn a_node_serves_beyond_loopback_only_over_tls() {
 }
 
 #[tokio::test]
+async fn a_command_sends_no_token_to_a_node_that_the_list_beside_its_authority_names() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 0;
+    })
+    .await;
+    let node = &cluster.nodes()[0];
+    let issue = |name| format!("cert issue node {name} --host 127.0.0.1 --ca ca --out {name}");
+    cluster.run_all(&[&issue("web"), &issue("other")]).await;
+    let web = cluster.dir().join("web").display().to_string();
+    let tls = [format!("--http-cert={web}/cert.pem"), format!("--http-key={web}/key.pem")];
+    move_port(node, &node.url.replace("http://", ""), &[&tls[0], &tls[1]]).await;
+    let run = async |line: &str| {
+        inforce(line).within(cluster.dir()).env("INFORCE_TOKEN", cluster.token()).run().await
+    };
+    let url = node.url.replace("http:", "https:");
+    let grant = format!("grant ana read ward/4 --url {url} --ca-file ca/ca.pem");
+
+    run("cert revoke other/cert.pem --ca ca").await.unverified();
+    run(&grant).await.succeeded();
+    run("cert revoke web/cert.pem --ca ca").await.unverified();
+    run(&format!("{grant} --timeout 2s")).await.ended(75, "Revoked");
+}
+
+#[tokio::test]
 async fn an_agent_serves_beyond_loopback_only_over_tls_and_with_a_token() {
     const TOKEN: &str = "the-token-of-the-gateway";
     let cluster = Cluster::start(1).await;

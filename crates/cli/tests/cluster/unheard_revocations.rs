@@ -176,3 +176,12 @@ async fn what_the_archive_revokes_after_until_stays_revoked() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_restore_believes_no_node_that_only_the_authoritys_list_names() {
+    let cluster = one_node().await;
+    cluster.run_all(&["backup before"]).await;
+    let revoke = crate::harness::inforce("cert revoke tls/node-1/cert.pem --ca ca");
+    revoke.within(cluster.dir()).run().await.unverified();
+    restore(&cluster, 0..1, "before --ca ca").run().await.ended(2, "has been revoked");
+}

@@ -87,6 +87,13 @@ impl Signers {
         Ok(Self { roots: read_roots(file)?, revoked: Vec::new(), known: None })
     }
 
+    /// The same, but for those with these certificates.
+    #[must_use]
+    pub fn except(mut self, revoked: &[CertificateId]) -> Self {
+        self.revoked.extend(revoked);
+        Self { known: None, ..self }
+    }
+
     /// Checks that one of them has signed `hash`.
     pub fn verify(&mut self, hash: &[u8; 32], signature: &Signature) -> Result<(), BadSignature> {
         let chain = signature.certificates();

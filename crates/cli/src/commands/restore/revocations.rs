@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use inforce_link::{CA_FILE, CRL_FILE, read_revoked};
+use inforce_link::{CA_FILE, CRL_FILE, CredentialsError, Signers, read_revoked};
 use inforce_node::{Omission, Replay};
 use inforce_protocol::CertificateId;
 
@@ -26,6 +26,12 @@ pub(super) struct RevocationLists {
 }
 
 impl RevocationLists {
+    /// The nodes that the credentials in `tls` trust, and that neither list names.
+    pub(super) fn signers(&self, tls: &Path) -> Result<Signers, CredentialsError> {
+        let listed = self.ca.as_ref().map(|it| read_revoked(&it.join(CRL_FILE))).transpose()?;
+        Ok(Signers::trusted_by(tls)?.except(&listed.unwrap_or_default()))
+    }
+
     /// Revokes in `state` what the lists in `tls` and here name, and what the `later` entries revoked.
     /// Returns all of those.
     pub(super) fn carry(
