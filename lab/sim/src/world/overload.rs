@@ -32,13 +32,15 @@ const CROWDS: [usize; 3] = [60, 120, ServerId::MAX_COUNT];
 const WRITE_GAP: Duration = ms(4);
 
 impl Plan {
-    /// Repeats its servers until they are a crowd.
+    /// Repeats its servers until they are a crowd. Links lose and reorder messages only in a fault, as
+    /// TCP does. With the usual weather, a run could take ten times as many steps.
     pub(super) fn with_a_crowd(self, dice: &mut Dice) -> Self {
         let servers = dice.pick(&CROWDS);
+        let write_gap = dice.pick(&[WRITE_GAP, ms(60)]);
         Self {
             leases: self.leases.iter().copied().cycle().take(servers).collect(),
             homes: self.homes.iter().copied().cycle().take(servers).collect(),
-            weather: Weather { write_gap: dice.pick(&[WRITE_GAP, ms(60)]), ..self.weather },
+            weather: Weather { write_gap, loss: 0.0, straggling: 0.0, ..self.weather },
             window: 1_000,
             ..self
         }
