@@ -3,7 +3,7 @@
 These are the figures that three coming changes will be measured against: [checks without a clock](asking-the-nodes.md), one paced loop between cache and relay, and [storage as a base and deltas](bugs/state_is_rewritten_whole.md).
 
 They are of `b8d87f4a`, driven through `--binary` by the laboratory of `9e439d53`, on an idle virtual machine of 32 cores (AMD EPYC). Each cell has 3 runs, in their order. Times are in milliseconds unless a unit is given.
-**No healthy server refused a check, and no answer was stale or wrong.** A target without a unit is a ratio to these figures, in runs that alternate. [The benchmark's page](../docs/benchmark.md) defines the terms.
+**No answer was stale or wrong, and no healthy server refused a check that would wait for its lease.** A target without a unit is a ratio to these figures, in runs that alternate. [The benchmark's page](../docs/benchmark.md) defines the terms.
 
 ## Checks without a clock
 
@@ -54,8 +54,37 @@ The 9,600 private caches were not run.
 ## Writes and storage
 
     inforce-lab bench burst-singles --servers 1200 --grants 500000 --seconds 12
+    taskset -c 0-5 inforce-lab bench writes impatient --https --connections 64 --servers 36
+    inforce-lab bench writes idle steady rate scim import-tuples --length 6s
+    inforce-lab bench writes peak --grants 10000000 --length 30s --servers 2
+
+All but the first ran with the laboratory of `7bd44362`, on another machine of the same kind.
 
 | figure | measured | target |
 | --- | --- | --- |
 | 20,000 single revocations from our own client, beside 1,200 agents: the slowest burst | 1,598, 1,290, 1,246 | 0.4 |
 | the other writes' p99 meanwhile | 790, 629, 565 | |
+| the same from impatient clients, on 6 cores: the longest wait | 2.00, 1.28, 1.03 s | under 2 s |
+| the requests that they sent again | 13,196, 11,615, 5,907 | |
+| a lone write's median | 3.65, 3.24, 3.12 | 0.55 |
+| the nodes' cores at 500 writes a second | 1.81, 1.81, 1.65 | 0.5 |
+| single writes a second | 50,155, 57,106, 57,450 | 2 times |
+| SCIM: users created a second | 14,541, 14,376, 18,395 | 3 times |
+| deactivated a second | 13,118, 10,270, 12,383 | 3 times |
+| listing 200,000 | 2.85, 3.09, 2.30 s | linear |
+| tuples imported a second | 100,844, 98,762, 101,649 | 3 times |
+
+The impatient clients caused no election. Of the 60,000 checks in each of their runs, which wait for nothing, 70, 0 and 198 found no lease.
+
+| with 10 million grants | measured | target |
+| --- | --- | --- |
+| the import | 16.1, 16.3, 15.4 s | 0.4 |
+| written for it by a node; by an agent | 434, 405, 424 MB; 478, 454, 459 MB | 0.15 |
+| at 5,000 writes a second: p99; the nodes' cores | 8.07, 7.99, 8.60; 5.91, 5.57, 5.75 | |
+| written a second by a node; by an agent | 13.6, 13.4, 13.6 MB; 1.8, 1.8, 3.5 MB | 0.05 |
+| the longest wait when the leader is killed; when it returns | 176, 148, 147; 276, 280, 274 | 0.25 |
+| that node serves again after; a killed follower | 2.07, 2.20, 2.07 s; 2.10, 2.14, 2.15 s | 0.25 |
+| a killed agent answers again after; a new one | 218, 193, 218; 172, 172, 170 | 0.25 |
+
+**This table's targets are meant for 300 million grants, and 10 million are too few to judge them by.** Here a node's start is almost all N4's wait of 2 s. The wait at its return is about the 250 ms for which a starting node holds a request. Neither depends on the storage.
+The larger size was measured [only once, by other means](bugs/state_is_rewritten_whole.md), and no case times a restore.

@@ -33,7 +33,8 @@ We guessed that a tenfold cost would refuse checks, as it does behind the slow l
 We also guessed that a stall of the relays would raise the rate of the caches' messages in any fleet. In a healthy one the rate *falls*, from about 265 to 58 a second, since most messages answer a turn.
 It rises only where turns have already been slowed, from 15 to 53 a second. So the test begins with busy relays, which is also when it matters.
 
-The scene `overload` mixes such spells with the storm's faults, for one seed in 100. In 230 runs no promise broke, and every crowd recovered. A run takes about 4 s.
+The scene `overload` mixes such spells with the storm's faults, for one seed in 100. In 230 runs no promise broke, and every crowd recovered. A run takes about 3 s.
+At first its links also lost and reordered messages at random, as in the other scenes. That broke nothing either, but one run took 21 million steps and over a minute.
 Looking at every server after every step would make a step's cost grow with the crowd, so in a crowd the judge looks only at the server that has just acted, and at all of them after each acknowledgement.
 
 It still leaves out the caches' and the nodes' CPU time, the cost of a handshake, and a thread's limit of 64 links in a pass.
