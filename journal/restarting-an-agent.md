@@ -24,6 +24,21 @@ A trap: a worker could open the old file, lose its core, and find the file unloc
 
 **What remains.** The HTTP port is closed between the two processes. A socket that the supervisor keeps open would mend that.
 
+## A state of any size
+
+300 million grants take about 10 s to load, which is twice the wait. Measuring the other end showed a second limit: giving back 2 GiB of mapped shared memory took 1.0 s on a busy virtual machine.
+The old agent does that before the next can start, and checks wait only 1 s for a successor to appear.
+
+| option | verdict |
+| --- | --- |
+| The new agent loads beside the old | No check waits. It needs twice the memory, two owners of one directory and one port, and a supervisor that overlaps them. Not built. |
+| The new agent adopts the old region | No check waits long. But "closed for good" (C5) is what lets a successor leave in its name, and an agent that stays down would keep the memory. Not built. |
+| A longer fixed wait | A successor that cannot reach the nodes would block every check for that long. |
+| **The wait's clock stands still while the agent frees the region or reads the checkpoint** | Chosen. The agent moves the lapse forward, so the region's format stays. A check waits 60 s at most. |
+
+So checks block where they were refused, and neighbours remain the way to avoid the wait. An SDK of 0.3 still ends each call after 5 s.
+This was tested with a checkpoint that takes 7 s to read, and not with a large state.
+
 ## Two older faults
 
 **A notice that could not be written.** Workers believe a neighbour only as far as `PATH.histories` allows, and took a missing file to mean that no agent runs. An agent whose directory was gone, or out of inodes, could therefore not keep them from a neighbour that followed replaced nodes.

@@ -1,11 +1,9 @@
 # Versions
 
-**Decision.** Compatibility begins with release 0.1. Neighbouring releases run side by side, and the leader raises the cluster's version once all its
-links speak the newer one. Every entry is judged by one set of rules. [CHANGELOG.md](../CHANGELOG.md#compatibility) says what is promised.
+**Decision.** Neighbouring releases run side by side, and every release reads the files of all earlier ones. The cluster version chooses the rules of each entry and the format of the nodes' snapshots.
+It rises once all nodes and relays speak the newer one, and servers may stay behind. [CHANGELOG.md](../CHANGELOG.md#compatibility) says what is promised.
 
-**Status: stands.** The three *editions* of the rules are withdrawn, and so is the upgrade from b708eb6 and from every later commit before 0.1. Their
-files are refused with a clear error, and are left untouched. [The later bug fixes](bugs/costs.md#formats-and-interfaces) changed the messages and kept the numbers 7 and 8,
-so a build from `2b091fcb` on is not turned away at the handshake.
+**Status: stands.** [Upgrading a running fleet](rolling-upgrades.md) has what 0.4 changed, and the test of two builds. This page has how the machinery began, before release 0.1.
 
 **The problem.** Each member used to speak only one wire version, and that number has risen since b708eb6. So every upgrade would have been a downtime of the
 whole fleet. Nothing tested that an old disk still loads, and postcard encodes by order alone, so swapping 2 fields of one type compiles and passes every other test.
@@ -46,10 +44,10 @@ These options were weighed, and only the last was built. No figure here is a mea
 | members gossip their ranges | | a second source of truth beside the handshake, and caches would need a message too |
 | **the leader raises it, as in etcd, from its own open links** | every node and every cache already has a link to the leader, and ALPN already picks the newest protocol in common | a server that is down at that moment is not waited for |
 
-`--max-version` gives the second option to whoever wants it. A server that comes back with an older release is turned away, and refuses checks: that costs
-availability on one server, and never an answer. A node that is down *is* waited for, since it would stop at the entry.
+`--max-version` gives the second option to whoever wants it. Until 0.3, a server that came back with an older release was turned away. [Now it is admitted](rolling-upgrades.md#when-the-version-rises).
+A node that is down *is* waited for, since it would stop at the entry.
 
-The leader can be wrong: an old cache may connect between its look and the commit. So safety does not rest on the look. Each node refuses to send on an older link
+The leader can be wrong: an old relay may connect between its look and the commit. So safety does not rest on the look. Each node refuses to send on an older link
 from the moment that it applies the entry, before the feed hears of any later one.
 
 ## Golden files
@@ -75,7 +73,8 @@ One disk has a snapshot, and the other two have only their logs. `releases.rs` s
 | people | administrators and their tokens; SCIM users and groups; emergency accesses, reviewed and not |
 | the audit trail | a sealed segment and the open one |
 
-It leaves out changes to the set of nodes, enrolments, revoked certificates, deleted stores, retired models and a seal.
+The fixture of 0.3.0, which is 1.7 MB, adds scopes, enrolments, revoked certificates and tokens, a team's store, a binding to some groups, closed and deleted stores, retired models and a ceiling.
+It leaves out changes to the set of nodes, a skip, a trim, an amendment and a seal.
 
 Tokens last a year at most and idempotency keys an hour, so both the script and the test preload a clock that says January 2026. Certificates are issued afresh.
 
@@ -83,8 +82,3 @@ Nothing can pause the sweep, so the script races it, and fails unless the backup
 Sending both requests at once has won every time so far.
 
 An earlier fixture, of b708eb6, found nothing lost, and went with the upgrade from that commit.
-
-## What is not tested
-
-Versions 7 and 8 were born in one release, and differ only in enrolment. So the rolling test runs one binary, whose members announce different ranges and
-really refuse each other's versions. Two *builds* have never run side by side: b708eb6 speaks only version 3.
