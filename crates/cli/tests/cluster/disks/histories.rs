@@ -470,7 +470,7 @@ async fn a_new_cluster_does_not_replace_one_that_is_founded_just_after_it() {
     advised_amendment(&cluster, 1).await;
 }
 
-/// Loses a revocation to a forced excuse. Returns the first entry after the grant, as `audit` prints it too.
+/// Loses a revocation to a forced excuse. Returns the entry before the next write, and what `audit` prints.
 async fn record_of_an_excuse(node_args: &[&str]) -> (serde_json::Value, String) {
     let node_args = node_args.iter().map(ToString::to_string).collect();
     let cluster = Cluster::start_with(|config| {
@@ -479,12 +479,8 @@ async fn record_of_an_excuse(node_args: &[&str]) -> (serde_json::Value, String) 
     })
     .await;
     let nodes = cluster.nodes();
-    let granted = cluster
-        .client
-        .only(1)
-        .write(&inforce_api::WriteRequest::new(vec![reader("ana").grant()]))
-        .await;
-    let granted = granted.unwrap().position;
+    cluster.write([reader("ana").grant()]).await;
+    cluster.wait_for_node(1).await.unwrap();
     nodes[1].kill();
     cluster.write([reader("ana").revoke()]).await;
     nodes.iter().for_each(|node| node.kill());
@@ -499,8 +495,9 @@ async fn record_of_an_excuse(node_args: &[&str]) -> (serde_json::Value, String) 
     let client = cluster.client.only(0);
     assert!(client.verify_audit(None).await.unwrap().faults.is_empty());
     let trail = client.audit(&inforce_api::AuditQuery::default()).await.unwrap().entries;
-    let later = Vec::from_iter(trail.iter().filter(|it| it.position > granted));
-    let [_newcomer, record] = later[..] else { panic!("the trail lacks the excuse: {trail:?}") };
+    let [_newcomer, record, ..] = &trail[..] else {
+        panic!("the trail lacks the excuse: {trail:?}")
+    };
     assert!(record.actor.ends_with(".operator.inforce") && record.time >= began, "{record:?}");
     (serde_json::to_value(record).unwrap(), cluster.inforce("audit").run().await.succeeded())
 }
