@@ -41,7 +41,7 @@ It now revokes its holds, serves on until their sessions have ended or run out o
 ## What it costs
 
 A server's first hold after 10 s without any waits for a handshake and a commit, so it needs a leader. So does the first after a lapse. Holds that stand need neither.
-A server that dies within 10 s of its last session is missing although nothing is open. While any is missing, everybody's removals are `unverified`.
+A server that dies within 10 s of its last session is missing although nothing is open, and so is one that loads afresh then, until it has loaded. While any is missing, everybody's removals are `unverified`.
 
 ## What it does not cover
 

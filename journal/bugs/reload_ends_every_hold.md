@@ -12,4 +12,4 @@ State: open, in part.
 A whole cure would send a change of binding as a delta, with the memberships that enter or leave the scope. That was not tried. Holds also end if the load takes about 1 s, or if they rest on over 200,000 stretches of the index.
 
 **Tests.** The cluster's `a_change_of_binding_spares_a_scoped_servers_other_sessions_if_no_entry_is_beside_it`, and `known_issue_an_unbinding_amid_other_writes_ends_a_scoped_servers_other_sessions`.
-The first can force neither a quick reload nor a quiet log. It tells from the snapshot's position and the clock which rounds had both, and fails if any of those ends the session.
+The first can force neither a quick reload nor a quiet log. It tells from the snapshot's position and the clock whether a round had both, and fails if the first such round ends the session.

@@ -105,7 +105,9 @@ impl Holds {
         desk.open(door);
         desk.leftovers().sweep();
         desk.leftovers().begin_at(position);
-        let has_sessions = !desk.leftovers().is_empty();
+        // An entry just now could make other servers that are loading end their sessions, so it lingers.
+        let lingers = desk.record().is_wanted();
+        let has_sessions = lingers || !desk.leftovers().is_empty();
         desk.record().state(head.history.origin(), has_sessions);
         let is_active = has_sessions || !desk.record().is_clear();
         Self {
@@ -124,7 +126,7 @@ impl Holds {
             inherited_cover: Moment::ZERO,
             has_lapsed: false,
             has_writer: true,
-            needed_at: Moment::ZERO,
+            needed_at: if lingers { boottime() } else { Moment::ZERO },
             hurried_at: Moment::ZERO,
             expiries_at: Moment::ZERO,
             wound_down: None,

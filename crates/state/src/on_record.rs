@@ -133,6 +133,16 @@ mod tests {
     }
 
     #[test]
+    fn a_snapshot_keeps_the_record() {
+        let mut state = crate::State::empty().unwrap();
+        state.on_record = after(&stints());
+        let mut snapshot = Vec::new();
+        state.snapshot(|| Ok(inforce_audit::Trail::default()))(&mut snapshot).unwrap();
+        let (restored, _) = crate::State::restore(&snapshot[..], None).unwrap();
+        assert_eq!(Vec::from_iter(restored.on_record.agents()), [(web(), AGENT)]);
+    }
+
+    #[test]
     fn agents_that_have_gone_take_bounded_room() {
         let mut record = OnRecord::default();
         for nth in 0..2 * MOST_REMEMBERED as u64 {

@@ -98,6 +98,11 @@ impl Record {
             && self.granted.borrow().is_some_and(|(it, at)| it == wish && at <= position)
     }
 
+    /// Whether the agent has last said that it may have sessions.
+    pub(super) fn is_wanted(&self) -> bool {
+        self.wish.borrow().stint.is_on_record()
+    }
+
     /// Whether the agent is known to be off the record.
     pub(super) fn is_clear(&self) -> bool {
         let wish = *self.wish.borrow();

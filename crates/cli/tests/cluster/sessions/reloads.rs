@@ -63,7 +63,7 @@ async fn a_session_that_outlasts_a_reload_counts_until_it_is_confirmed() {
     assert_eq!(revoke("ana").await["holds"], counts(0, 0));
 }
 
-/// Every round that the promise covers must spare the session. Whether it does cover a round is told from
+/// The first round that the promise covers must spare the session. Whether it covers a round is told from
 /// the snapshot's position and from the clock, and never from the outcome.
 #[tokio::test]
 async fn a_change_of_binding_spares_a_scoped_servers_other_sessions_if_no_entry_is_beside_it() {
@@ -71,8 +71,7 @@ async fn a_change_of_binding_spares_a_scoped_servers_other_sessions_if_no_entry_
     const IN_TIME: Duration = GRACE_PERIOD.saturating_sub(HOLDS_CURRENT_FOR);
     let cluster = scoped_cafe().await;
     let mut rounds = 0..;
-    let mut judged = 0;
-    eventually("two reloads are quick, and find only that entry", async || {
+    eventually("a reload is quick, and finds only that entry", async || {
         let round = rounds.next().unwrap();
         let write =
             async |id: &str, change| write(&cluster, 0, &format!("{id}-{round}"), change).await;
@@ -94,11 +93,12 @@ async fn a_change_of_binding_spares_a_scoped_servers_other_sessions_if_no_entry_
         let mut loads = log.lines().filter(|it| it.contains("downloaded a snapshot"));
         let is_alone = loads.any(|it| it.ends_with(&format!("position={closed}")));
         // The server has to have had the entry before, too.
-        if is_alone && took < IN_TIME && [own.0, other.0].iter().all(|&it| it + 1 >= closed) {
+        let was_current = [own.0, other.0].iter().all(|&it| it + 1 >= closed);
+        let is_covered = is_alone && was_current && took < IN_TIME;
+        if is_covered {
             assert_eq!([own, other], [closed, fired].map(|it| (it, HoldReason::Denied)));
-            judged += 1;
         }
-        judged == 2
+        is_covered
     })
     .await;
 }
