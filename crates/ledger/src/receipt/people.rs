@@ -144,8 +144,11 @@ impl Census<'_> {
         let mut unvisited = vec![top];
         while let Some(subject) = unvisited.pop() {
             if !self.seen.insert(subject) {
-                // That may be under this one.
-                is_complete &= !self.has_met_doubt;
+                // An earlier walk's doubt may be about this one, or lie under it.
+                is_complete &= !(self.has_met_doubt
+                    && (state.edges(Relation::Members, subject).next().is_some()
+                        || is_team(state, subject)
+                        || (subject != top && self.is_spared(subject))));
                 continue;
             }
             let waiting = unvisited.len();

@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use inforce_api::{Because, Receipt, WriteVerdict};
+use inforce_api::{Because, Receipt, Unseen, WriteVerdict};
 use serde_json::json;
 
 use super::Scene;
 use crate::coverage::Seen;
 use crate::model::{Key, Label, Rule};
-use crate::names::{Entity, Link, Relation, StoreName, Tuple, Type, User};
+use crate::names::{Entity, Link, Name, Relation, StoreName, Tuple, Type, User};
 use crate::step::{Change, NewTuple, Request};
 use crate::world::{Check, Context, Truth, Venue, World, bound_tuple};
 
@@ -150,19 +150,17 @@ impl Scene<'_> {
         }) || receipt.missed.iter().any(|it| it.change == nth)
             || (receipt.reached_nobody.contains(&nth)
                 && self.may_name_nobody(change, receipt.unchanged.contains(&nth)))
-            || receipt
-                .unseen
-                .iter()
-                .any(|it| it.change == nth && self.may_pin_access(change, &it.store))
+            || receipt.unseen.iter().any(|it| it.change == nth && self.may_pin_access(change, it))
             || (receipt.unchecked.contains(&nth) && self.cannot_be_checked(change))
     }
 
-    /// Whether a model of a store that is not like its newest gives anything to somebody whom `change`
+    /// Whether the model that `unseen` names is not like its store's newest, and gives anything to somebody whom `change`
     /// concerns, or may do so by a condition or a wildcard.
-    fn may_pin_access(&self, change: &Change, name: &str) -> bool {
+    fn may_pin_access(&self, change: &Change, unseen: &Unseen) -> bool {
         let world = &self.after.world;
         let is_other = |venue: Venue| {
-            venue.store.to_string() == name
+            venue.store.to_string() == *unseen.store
+                && self.product.pinned(venue) == unseen.model
                 && world.model(venue) != world.model(Venue::newest(venue.store))
         };
         let person =
@@ -236,14 +234,19 @@ impl Scene<'_> {
             links.iter().chain([&own]).any(|it| it.below.is_typed || it.above.is_typed)
         };
         match *change {
-            Change::DefineRole { .. } | Change::Suspend(_) => true,
+            Change::DefineRole { .. } => true,
+            Change::Suspend(name) => self.may_spare_members(name),
             Change::UnsetParent(link) => has_typed_name(link, &world.parents),
             Change::Leave(link) => has_typed_name(link, &world.memberships) || in_any_store(),
             Change::Revoke(_) | Change::RevokeAll(_) => in_any_store(),
             Change::Join(link) => bound_tuple(link).is_some_and(|tuple| {
                 let mut stores =
                     world.stores.iter().filter(|it| it.1.is_bound && it.1.can_deny(tuple));
-                stores.any(|it| self.is_opaque(*it.0, None))
+                stores.any(|(&name, it)| {
+                    let is_block = it.blocking.contains(&Label::of(tuple))
+                        || self.can_grant(name, tuple).any(|it| !it);
+                    is_block && self.is_opaque(name, None)
+                })
             }),
             Change::WriteTuple(new)
                 if new.lifetime.end(world.now_ms).is_some_and(|end| end <= world.now_ms)
@@ -263,6 +266,21 @@ impl Scene<'_> {
             }
             _ => false,
         }
+    }
+
+    /// Whether `name` or something under it has a tuple on it, or a typed spelling that some fact mentions.
+    fn may_spare_members(&self, name: Name) -> bool {
+        let world = &self.after.world;
+        let is_under = |entity: Entity| {
+            let mut groups =
+                [entity.plain(), entity.typed()].into_iter().flat_map(|it| world.groups_of(it));
+            groups.any(|it| it.entity == name.entity)
+        };
+        let members = world.memberships.iter().flat_map(|it| [it.below, it.above]);
+        let typed =
+            world.grants.keys().map(|it| it.subject).chain(members).filter(|it| it.is_typed);
+        let objects = world.stores.values().flat_map(|it| it.tuples.keys()).map(|it| it.object);
+        typed.map(|it| it.entity).chain(objects).any(is_under)
     }
 
     /// Whether a store, with the change's `own` tuple, has a condition, a wildcard or a tuple that

@@ -177,3 +177,12 @@ fn a_suspension_names_the_access_that_still_runs_through_somebody_whom_it_locks_
     let unseen = node.receipt(json!([suspend("mora")])).unseen;
     assert_eq!(unseen.first().and_then(|it| it.supplied.as_deref()), Some("chart#author"));
 }
+
+#[test]
+fn a_persons_suspension_shares_no_doubt_with_that_of_her_firm() {
+    let mut node = clinic(&["user:bo member team:1"]);
+    let join = |subject| json!({"op": "join", "subject": subject, "group": "firm"});
+    node.send(json!([join("cy"), join("team/1")])).unwrap();
+    let suspensions = ["firm", "cy"].map(|it| json!({"op": "suspend", "subject": it}));
+    assert_eq!(node.receipt(suspensions.into()).unverified, [0]);
+}
