@@ -48,6 +48,9 @@ pub(crate) struct Args {
     /// since is not granted again. It refuses if that is no longer certain, as after 1 hour.
     #[arg(long)]
     resume: bool,
+    /// Exit with 0 even if a change lifts a block, as a block that expires does.
+    #[arg(long)]
+    lift_lockout: bool,
     /// Why, for the audit trail.
     #[arg(long)]
     reason: Option<Reason>,
@@ -71,7 +74,8 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
     let client = args.connection.client()?;
     let source = check(&args.file)?;
     let noun = if source.has_changes { "change" } else { "grant" };
-    let imported = send(source, &client, args.reason, args.resume).await?;
+    let waive = args.lift_lockout.then_some(Safeguard::LiftsLockout);
+    let imported = send(source, &client, args.reason, args.resume, waive).await?;
     let grants = count(imported.grants, noun);
     let seconds = started.elapsed().as_secs_f64();
     let position = imported.position;
@@ -92,6 +96,7 @@ pub(super) async fn send(
     client: &Client,
     reason: Option<Reason>,
     resume: bool,
+    waive: Option<Safeguard>,
 ) -> Result<Imported> {
     // An empty write names the cluster's history, which a bookmark is only good for.
     let mut last = client.write(&WriteRequest::new(Vec::new())).await?;
@@ -111,7 +116,7 @@ pub(super) async fn send(
     let in_flight = if source.has_changes { 1 } else { BATCHES_IN_FLIGHT };
     let is_judged = source.has_changes && !source.is_export;
     let in_parts = !source.has_changes && bookmark.has_parts;
-    let run = Run { client, reason, is_judged, in_parts, bookmark: RefCell::new(bookmark) };
+    let run = Run { client, reason, waive, is_judged, in_parts, bookmark: RefCell::new(bookmark) };
     let mut batches = source.batches(skipped);
     let mut replies = stream::poll_fn(|context| batches.poll_recv(context))
         .map(async |batch| run.send(batch.context("the file changed during the import")?).await)
@@ -148,6 +153,7 @@ fn stopped(error: anyhow::Error, done: u64, grants: u64) -> anyhow::Error {
 struct Run<'a> {
     client: &'a Client,
     reason: Option<Reason>,
+    waive: Option<Safeguard>,
     /// Changes that somebody wrote by hand get the safeguard and the verdict of `inforce apply`.
     is_judged: bool,
     in_parts: bool,
@@ -176,6 +182,7 @@ impl Run<'_> {
                 id: id.parse()?,
                 reason: self.reason.clone(),
                 refuse: [Safeguard::Shortens].into(),
+                waive: self.waive.into_iter().collect(),
                 ..WriteRequest::new(changes)
             };
             match self.write(&request, first_sent).await {

@@ -115,7 +115,7 @@ async fn start(args: &Args, source: Option<Source>) -> Result<Fleet> {
     if let Some(source) = source {
         let digest = source.digest.to_string();
         if !shape.imported.contains(&digest) {
-            import::send(source, &fleet.client(), None, false).await?;
+            import::send(source, &fleet.client(), None, false, None).await?;
             shape.imported.push(digest);
         }
     }

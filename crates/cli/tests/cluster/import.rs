@@ -158,14 +158,17 @@ async fn an_import_ends_no_block_sooner_and_any_other_write_that_does_is_unverif
     const LATER: &str = "2200-01-01T00:00:00Z";
     const PAST: &str = "2020-01-01T00:00:00Z";
     let cluster = Cluster::start(0).await;
-    cluster.hospital(&[]).await;
+    cluster.hospital(&["user:gus treats patient:17"]).await;
     let block = |(name, end): (&str, Option<&str>)| {
         let user = format!("user:{name}");
         json!({"op": "write_tuple", "store": "h", "user": user, "relation": "blocked",
                "object": "patient:17", "expires_at": end})
     };
     let import = async |blocks: &[_]| {
-        cluster.inforce("import -").feed(&lines(blocks.iter().copied().map(block))).await
+        cluster
+            .inforce("import - --lift-lockout")
+            .feed(&lines(blocks.iter().copied().map(block)))
+            .await
     };
     let ends = async || {
         let export = cluster.export_store().await;
@@ -196,14 +199,12 @@ async fn an_import_ends_no_block_sooner_and_any_other_write_that_does_is_unverif
     ]);
     assert_eq!(ends().await, kept);
 
-    for (write, code) in [
-        (("ana", Some(PAST)), 3),
-        (("bo", Some(SOON)), 3),
-        (("cy", Some(SOON)), 3),
-        (("fay", Some(LATER)), 0),
-    ] {
-        cluster.inforce("apply -").feed(&lines([block(write)])).await.ended(code, "position");
+    for write in [("ana", PAST), ("bo", SOON), ("cy", SOON), ("fay", LATER)] {
+        let line = lines([block((write.0, Some(write.1)))]);
+        cluster.inforce("apply -").feed(&line).await.ended(3, "position");
     }
+    let line = lines([block(("eve", Some(SOON)))]);
+    cluster.inforce("import -").feed(&line).await.ended(3, "--lift-lockout");
 }
 
 #[tokio::test]
@@ -446,7 +447,7 @@ async fn a_report_is_not_imported_since_it_lacks_the_lockouts() {
 #[tokio::test]
 async fn an_import_takes_no_tombstone_for_a_live_tuple() {
     let cluster = Cluster::start(0).await;
-    cluster.hospital(&[]).await;
+    cluster.hospital(&["user:gus treats patient:17"]).await;
     let import = async |user: &str, tombstone: bool, end: Option<&str>| {
         let line = json!({"op": "write_tuple", "store": "h", "user": user, "relation": "blocked",
                           "object": "patient:17", "tombstone": tombstone, "expires_at": end});
