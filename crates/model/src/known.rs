@@ -19,6 +19,24 @@ pub fn known_spellings(name: &str) -> impl Iterator<Item = Cow<'_, str>> {
     spellings_by(name, move |text| Object::parse_known(text, &is_plain))
 }
 
+/// The other names that may be spellings of `name`, and that count if some fact mentions them. With
+/// a `#` or a `:` in an id there can be two: `urn:ana` is `urn/ana`, and is the user `user:urn:ana`.
+pub fn counterparts(name: &str) -> Vec<String> {
+    let plain = Object::parse_known(name, &|_| true).map(|it| it.subject().into());
+    let typed = match name.split_once('/') {
+        Some((kind @ "group", id)) => Some(Object { kind, id }),
+        Some(_) => None,
+        None => Some(Object { kind: "user", id: name }),
+    };
+    let mut all = Vec::from_iter(known_spellings(name).skip(1).map(Cow::into_owned));
+    for other in plain.into_iter().chain(typed.map(|it| it.to_string())) {
+        if !all.contains(&other) {
+            all.push(other);
+        }
+    }
+    all
+}
+
 impl<'a> Object<'a> {
     /// [`parse`](Self::parse), for a question.
     pub fn parse_known(text: &'a str, is_known: &dyn Fn(&str) -> bool) -> Option<Self> {

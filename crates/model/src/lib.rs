@@ -30,7 +30,7 @@ pub use given::{
     TupleCondition,
 };
 pub use groups::{ALL_GROUPS, DIRECTORY, is_hidden_group};
-pub use known::known_spellings;
+pub use known::{counterparts, known_spellings};
 pub use step::Step;
 pub use syntax::{Malformed, Object, SubjectName, Tuple, User, WILDCARD, spellings};
 pub use unanswerable::{ColumnFault, MAX_DEPTH, Unanswerable};

@@ -9,7 +9,7 @@ use inforce_api::{
 };
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_index::{Space, View};
-use inforce_model::{Object, User};
+use inforce_model::{User, counterparts};
 
 use super::long_lists::{ListId, Paging};
 use super::smallest::cut;
@@ -90,11 +90,8 @@ impl Pin {
     /// does not tell its other spelling, so that counts if some fact mentions it.
     fn covered(&self, name: &Name, about: End) -> Vec<Name> {
         let space = if about == End::Subject { Space::Subject } else { Space::Resource };
-        let plain = Object::parse_known(name, &|_| true).map(|it| it.subject().into());
-        let kind = if name.starts_with("group/") { "group" } else { "user" };
-        let typed = Some(Object::of_subject(kind, name)).filter(|it| *it.subject() == **name);
         let mut covered = name.spellings();
-        for other in plain.into_iter().chain(typed.map(|it| it.to_string())).flat_map(Name::new) {
+        for other in counterparts(name).into_iter().flat_map(Name::new) {
             let is_mentioned = !self.is_confined() && self.view().id(space, &other).is_some();
             if is_mentioned && !covered.contains(&other) {
                 covered.push(other);

@@ -4,7 +4,7 @@
 //! reads show that no search could find anything. Whenever they leave a doubt, the searches run.
 
 use inforce_index::{Edge, Id, Relation, Space, View};
-use inforce_model::known_spellings;
+use inforce_model::counterparts;
 
 use super::overlay::Overlay;
 use super::strangers::may_be_given_up;
@@ -53,7 +53,7 @@ impl Ledger {
         let has_parts = !view.stores_none(Space::Action, edge.action, &[Relation::Actions])
             || !view.stores_none(Space::Resource, edge.to, &[Relation::Children]);
         let is_respelled =
-            |space, name| known_spellings(name).skip(1).any(|it| view.id(space, &it).is_some());
+            |space, name| counterparts(name).iter().any(|it| view.id(space, it).is_some());
         let holders = above(view, Space::Subject, edge.from)?;
         let roles = above(view, Space::Action, edge.action)?;
         let resources = above(view, Space::Resource, edge.to)?;

@@ -5,7 +5,7 @@
 //! The same goes for every spelling of a provider's user.
 
 use inforce_index::{Edge, Id, Relation, Space};
-use inforce_model::known_spellings;
+use inforce_model::{counterparts, known_spellings};
 
 use super::claims::Intent;
 use super::overlay::Overlay;
@@ -27,9 +27,9 @@ pub(super) fn respelled(state: &Overlay<'_>, op: &Op<'_>) -> Vec<Intent> {
         pairs.map(|[below, above]| Intent::Outside { space, below, above }).collect()
     };
     let uncovered = |name| {
-        let other =
-            known_spellings(name).nth(1).filter(|other| covered(name).all(|it| it != *other))?;
-        state.known(Space::Subject, &other)
+        let others = counterparts(name).into_iter();
+        let others = others.filter(move |other| covered(name).all(|it| it != *other));
+        others.filter_map(|it| state.known(Space::Subject, &it))
     };
     match *op {
         Op::Revoke { grant } => {
@@ -54,7 +54,7 @@ pub(super) fn respelled(state: &Overlay<'_>, op: &Op<'_>) -> Vec<Intent> {
         }
         Op::Suspend { subject } => {
             let intents = |it| [Intent::HoldsNothing(it), Intent::AdmitsNobody(it)];
-            uncovered(subject).into_iter().flat_map(intents).collect()
+            uncovered(subject).flat_map(intents).collect()
         }
         Op::DeleteTuple { tuple, .. } if !cases.is_empty() => {
             let home = state.stores.home(state.before, tuple);
@@ -86,17 +86,16 @@ fn other_pairs(
     cases: &[Id],
     second: (Space, &str),
 ) -> Vec<[Id; 2]> {
-    let other = |(space, name)| state.known(space, &known_spellings(name).nth(1)?);
-    let others = [first, second].map(other);
-    if others == [None; 2] && cases.is_empty() {
+    let [mut firsts, seconds] = [first, second].map(|(space, name)| {
+        let others = counterparts(name).into_iter();
+        Vec::from_iter(others.filter_map(|it| state.known(space, &it)))
+    });
+    if firsts.is_empty() && seconds.is_empty() && cases.is_empty() {
         return Vec::new();
     }
+    firsts.extend(cases);
     let given = [first, second].map(|(space, name)| state.known(space, name));
-    let pairs = [(others[0], given[1]), (given[0], others[1]), (others[0], others[1])];
-    let of_cases = cases.iter().flat_map(|&it| [(Some(it), given[1]), (Some(it), others[1])]);
-    pairs
-        .into_iter()
-        .chain(of_cases)
-        .filter_map(|(first, second)| Some([first?, second?]))
-        .collect()
+    let seconds = || given[1].iter().chain(&seconds);
+    let pairs = firsts.iter().chain(&given[0]).flat_map(|&one| seconds().map(move |&it| [one, it]));
+    pairs.filter(|pair| pair.map(Some) != given).collect()
 }

@@ -112,3 +112,19 @@ fn a_removal_under_a_typed_name_that_covers_nobody_is_not_verified() {
         }
     }
 }
+
+#[test]
+fn a_removal_answers_for_the_other_spelling_of_an_id_with_a_colon_or_a_hash() {
+    for name in ["urn:ana", "ana#1"] {
+        let both = [name, &format!("user:{name}")];
+        for subject in both {
+            let lock_out = |op| json!({"op": op, "subject": subject});
+            let revoke = plain("revoke", subject, "read", "rota");
+            for request in [revoke, lock_out("revoke_all"), lock_out("suspend")] {
+                let mut node = Node::new();
+                node.send(both.map(|it| plain("grant", it, "read", "rota")).into()).unwrap();
+                assert_eq!(node.receipt(json!([request])).verdict(), AccessRemains, "{request}");
+            }
+        }
+    }
+}
