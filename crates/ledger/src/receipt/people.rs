@@ -22,8 +22,8 @@ struct Census<'a> {
     seen: HashSet<Id>,
     people: u32,
     paths: Paths<'a>,
-    /// Whether any walk has met a [team](is_team), or a member whom another spelling keeps in.
-    has_met_doubt: bool,
+    /// Each [team](is_team) that a walk has met, each member whom another spelling keeps in, and their groups.
+    in_doubt: HashSet<Id>,
     /// Those of the last walk on whom others have relations, if any model lets them.
     principals: Option<Vec<Id>>,
 }
@@ -45,7 +45,7 @@ pub(super) fn count_people(
         seen: HashSet::default(),
         people: 0,
         paths: Paths::new(state),
-        has_met_doubt: false,
+        in_doubt: HashSet::default(),
         principals: state
             .stores
             .labels
@@ -140,15 +140,9 @@ impl Census<'_> {
     /// Counts those under `top` who have no members, and says whether the suspension reaches all of them.
     fn count_under(&mut self, top: Id) -> bool {
         let state = self.state;
-        let mut is_complete = true;
         let mut unvisited = vec![top];
         while let Some(subject) = unvisited.pop() {
             if !self.seen.insert(subject) {
-                // An earlier walk's doubt may be about this one, or lie under it.
-                is_complete &= !(self.has_met_doubt
-                    && (state.edges(Relation::Members, subject).next().is_some()
-                        || is_team(state, subject)
-                        || (subject != top && self.is_spared(subject))));
                 continue;
             }
             let waiting = unvisited.len();
@@ -163,11 +157,20 @@ impl Census<'_> {
             }
             // The change's own claims cover the other spelling of its own name.
             if is_team || (subject != top && self.is_spared(subject)) {
-                self.has_met_doubt = true;
-                is_complete = false;
+                self.doubt(subject);
             }
         }
-        is_complete
+        !self.in_doubt.contains(&top)
+    }
+
+    /// Marks all that is above `subject` too, since no later walk goes below what an earlier one has seen.
+    fn doubt(&mut self, subject: Id) {
+        let mut unvisited = vec![subject];
+        while let Some(subject) = unvisited.pop() {
+            if self.in_doubt.insert(subject) {
+                unvisited.extend(self.state.edges(Relation::Groups, subject).map(|edge| edge.to));
+            }
+        }
     }
 
     /// Whether the typed spelling of a plain `member`, or the reverse, is free and has something to lose.

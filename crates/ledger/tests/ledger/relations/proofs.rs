@@ -179,10 +179,16 @@ fn a_suspension_names_the_access_that_still_runs_through_somebody_whom_it_locks_
 }
 
 #[test]
-fn a_persons_suspension_shares_no_doubt_with_that_of_her_firm() {
+fn a_suspension_shares_the_doubt_of_an_earlier_one_only_if_that_lies_under_it() {
     let mut node = clinic(&["user:bo member team:1"]);
-    let join = |subject| json!({"op": "join", "subject": subject, "group": "firm"});
-    node.send(json!([join("cy"), join("team/1")])).unwrap();
-    let suspensions = ["firm", "cy"].map(|it| json!({"op": "suspend", "subject": it}));
-    assert_eq!(node.receipt(suspensions.into()).unverified, [0]);
+    let joins = [["cy", "days"], ["days", "firm"], ["team/1", "nights"], ["nights", "firm"]];
+    node.send(
+        joins
+            .map(|[subject, group]| json!({"op": "join", "subject": subject, "group": group}))
+            .into(),
+    )
+    .unwrap();
+    let suspensions =
+        ["firm", "cy", "days", "nights"].map(|it| json!({"op": "suspend", "subject": it}));
+    assert_eq!(node.receipt(suspensions.into()).unverified, [0, 3]);
 }
