@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use inforce_api::{Change, MAX_PEOPLE, Name};
-use inforce_index::people::{self, NewSpelling, record_name};
+use inforce_index::people::{self, NewSpelling, fold_subject, record_name};
 use inforce_index::relate::Source;
 use inforce_index::relate::plan::{self, RecordName};
 use inforce_index::{Damaged, Delta, Edge, Id, Relation, Space, View};
@@ -43,7 +43,8 @@ pub(crate) fn unstored_spellings(view: View<'_>, name: &str) -> Vec<String> {
 
 /// Some other spellings of `name`, if it is a person, among which to seek one that nothing mentions.
 pub(crate) fn possible_spellings(view: View<'_>, name: &str) -> impl Iterator<Item = String> {
-    let folded = fold_case(name);
+    // The typed name `user:ana` is a spelling of `ana` too.
+    let folded = fold_subject(name);
     let letters = if is_person(view, name) { 0..folded.len() } else { 0..0 };
     // In capitals as a whole, and then from each later letter on.
     let in_capitals = letters.filter_map(move |at| {
@@ -51,7 +52,7 @@ pub(crate) fn possible_spellings(view: View<'_>, name: &str) -> impl Iterator<It
         Some(start.to_owned() + &rest.to_uppercase())
     });
     let all = unstored_spellings(view, name).into_iter().chain(in_capitals);
-    all.filter(move |it| it != name && fold_case(it) == fold_case(name))
+    all.filter(move |it| it != name && fold_case(it) == fold_subject(name))
 }
 
 /// What the record of a person lacks, if `subject` is about to get this `name`.

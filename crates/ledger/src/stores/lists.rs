@@ -10,6 +10,7 @@ pub(crate) mod walk;
 
 use std::collections::BTreeSet;
 
+use inforce_index::people::fold_subject;
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_index::{Id, Space};
 use inforce_model::{Malformed, Object, Tuple, User, WILDCARD, fold_case};
@@ -174,7 +175,7 @@ impl Lister<'_> {
                 people.push(id);
             }
         }
-        let mut folded = BTreeSet::from_iter(people.iter().map(|it| fold_case(it).into_owned()));
+        let mut folded = BTreeSet::from_iter(people.iter().map(|it| fold_subject(it).into_owned()));
         let unstored =
             BTreeSet::from_iter(people.iter().flat_map(|it| unstored_spellings(view, it)));
         for id in unstored {

@@ -1,6 +1,8 @@
 //! Receipts and lists take in the users whom checks can name, and tuples cannot.
 
 use inforce_api::WriteVerdict::{AccessRemains, Unverified, Verified};
+use inforce_index::relate::Scope;
+use inforce_ledger::UserKind;
 use serde_json::{Value, json};
 
 use super::access::{holders, permissions};
@@ -127,4 +129,16 @@ fn a_removal_answers_for_the_other_spelling_of_an_id_with_a_colon_or_a_hash() {
             }
         }
     }
+}
+
+#[test]
+fn a_lists_wildcard_does_not_stand_for_somebody_whose_typed_name_is_blocked() {
+    let night = ["restricted", "on_call"].map(|it| format!("group:night#member {it} chart:1"));
+    let mut node = clinic("user:ana", &["user:* treats chart:1", &night[0], &night[1]]);
+    node.send(json!([{"op": "add_people", "users": ["ana"]}])).unwrap();
+    assert_eq!(node.check("user:ana reader chart:1"), Ok(false));
+    let pin = node.ledger.pin();
+    let mut lister = pin.lister(Scope::new("s"), &|| false).unwrap();
+    let ids = lister.users(UserKind { kind: "user", relation: None }, "reader", "chart:1").unwrap();
+    assert_eq!(ids.excluded_in_any_case, ["ana"]);
 }
