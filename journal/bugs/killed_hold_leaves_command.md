@@ -20,3 +20,5 @@ If both processes are killed at once, what the command has started survives. Onl
 **Test.** `a_killed_hold_takes_its_command_and_all_that_it_started` kills `inforce hold`, its group, the keeper, and both. It failed at the first without the fix.
 
 **Cost.** One more process for each session, and two more starts of the program.
+
+**Review.** The keeper gave the command half of `--close-within` even when `inforce hold` had died. If that had been stopped and revoked before it was killed, the agent forgot the session at once, and the command worked for 0.5 s after a `verified` repeat. An orphaned keeper now kills at once. A gap remains of the time that this takes, which was about 10 ms. `the_command_of_a_killed_hold_is_killed_at_once` failed without the fix.

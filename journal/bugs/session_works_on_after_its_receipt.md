@@ -19,3 +19,6 @@ A thread cannot be interrupted safely, so a plain `with`, Java and Node only rep
 **Test.** `test_a_session_that_works_on_after_its_callback_is_unconfirmed` failed in Python, Node and Java, at an agent and in the fake, and passed in Go. `test_in_python_an_async_block_that_outstays_its_callback_is_interrupted` failed too. The drivers' manner `closes` had relied on the old rule, and now releases its hold.
 
 **Cost.** A program that gave a callback and never released its hold now gets `unconfirmed`. So does a unit test that revokes at the fake from inside the block.
+
+**Review.** The cancellation made a false receipt of its own. A block that awaited `to_thread`, `run_in_executor`, `shield` or `wait` was left at once, and 9 of its 12 orders began after `verified`. A block is now cancelled only while its innermost await is asyncio's `sleep`, or one of its events, locks or queues. Any other runs on, and is `unconfirmed`. That includes `gather`, which would have been safe, but whose children no public attribute shows.
+Calling every cancelled block unconfirmed was simpler. It would have spoilt the verdict for each chart that sleeps between updates, and a repeat would still have been false. `test_in_python_a_block_is_interrupted_only_where_that_ends_its_work` failed without the fix.

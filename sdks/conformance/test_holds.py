@@ -4,6 +4,7 @@ import asyncio
 import os
 import subprocess
 import sys
+import threading
 import time
 import uuid
 from contextlib import closing, suppress
@@ -209,6 +210,40 @@ def test_sessions_end_with_their_agent_and_new_ones_follow_it_back(app, cluster,
         assert app.take_away([app.hold(bo)], "revoke", bo) == ONE_CLOSED
 
 
+@pytest.mark.parametrize("was_revoked", [True, False])
+def test_an_open_session_still_counts_after_its_agent_has_been_silent(app, cluster, was_revoked):
+    sessions = {}
+
+    @with_a_lease
+    def _(ana):
+        app.write("grant", ana)
+        app.write("grant", ana, "read", "ward/5")
+        sessions.update(subject=ana, open=app.hold(ana, manner="works_on", close_ms=0))
+        sessions.update(witness=app.hold(ana, "read", "ward/5"))
+
+    def holds_of_a_removal():
+        def attempt():
+            receipt = app.write("revoke", sessions["subject"])
+            return "serversunheard" not in receipt["holds"] and receipt
+
+        return eventually(attempt)["holds"]
+
+    if was_revoked:
+        assert holds_of_a_removal().get("unconfirmed") == 1
+    with cluster.frozen(cluster.agent):
+        assert app.ending(sessions["witness"]) == "closed not_current"
+
+    # By then the agent has seen whether the stream has ended.
+    @with_a_lease
+    def _(bo):
+        app.write("grant", bo)
+        assert app.take_away([app.hold(bo)], "revoke", bo) == ONE_CLOSED
+
+    assert [holds_of_a_removal().get("unconfirmed") for _ in range(2)] == [1, 1]
+    assert app.sdk.ask("release", sessions["open"]) == "done"
+    eventually(lambda: "unconfirmed" not in holds_of_a_removal())
+
+
 def test_no_neighbour_keeps_a_hold(drive, cluster, ana, tmp_path):
     refusals = {"": "bad_argument bad_setting", tmp_path / "cache": "not_current no_agent"}
     for cache, refusal in refusals.items():
@@ -372,3 +407,36 @@ def test_in_python_an_async_block_that_outstays_its_callback_is_interrupted():
     assert revoke_amid_python_block(asyncio.Event().wait, lambda: None) == (1, "interrupted")
     assert revoke_amid_python_block(deaf, lambda: None) == (0, "running")
     assert revoke_amid_python_block(asyncio.Event().wait, lambda: 1 / 0) == (0, "running")
+
+
+def test_in_python_a_block_is_interrupted_only_where_that_ends_its_work():
+    def in_thread(start):
+        async def block():
+            done = threading.Event()
+            try:
+                await start(done.wait)
+            finally:
+                done.set()
+
+        return block
+
+    async def in_a_generator():
+        async def readings():
+            yield await asyncio.sleep(60)
+
+        async for _ in readings():
+            pass
+
+    async def soon_asleep():
+        await asyncio.to_thread(time.sleep, 0.55)
+        await asyncio.sleep(60)
+
+    for block in (
+        in_thread(asyncio.to_thread),
+        in_thread(lambda work: asyncio.get_running_loop().run_in_executor(None, work)),
+        lambda: asyncio.shield(asyncio.sleep(60)),
+        lambda: asyncio.wait([asyncio.create_task(asyncio.sleep(60))]),
+    ):
+        assert revoke_amid_python_block(block, lambda: None) == (0, "running")
+    for block in (in_a_generator, soon_asleep):
+        assert revoke_amid_python_block(block, lambda: None) == (1, "interrupted")

@@ -146,9 +146,21 @@ func (a *agent) open(ctx context.Context) (string, error) {
 	a.lock.Lock()
 	defer a.lock.Unlock()
 	a.stream = opened.Stream
+	var silence *time.Timer
+	silence = time.AfterFunc(agentSilence, func() {
+		a.lock.Lock()
+		defer a.lock.Unlock()
+		// To hang up would tell the agent that the open sessions have ended.
+		if a.stream != opened.Stream || len(a.holds) == 0 {
+			hangUp()
+			return
+		}
+		a.revokeAll()
+		silence.Reset(agentSilence)
+	})
 	go func() {
 		defer reply.Body.Close()
-		a.listen(events, time.AfterFunc(agentSilence, hangUp))
+		a.listen(events, silence)
 	}()
 	return opened.Stream, nil
 }
@@ -164,17 +176,21 @@ func (a *agent) listen(events *json.Decoder, silence *time.Timer) {
 	a.lock.Lock()
 	defer a.lock.Unlock()
 	a.stream = ""
+	a.revokeAll()
+	clear(a.holds)
+}
+
+// revokeAll needs the lock.
+func (a *agent) revokeAll() {
 	for _, hold := range a.holds {
 		hold.revoke("not_current")
 	}
-	clear(a.holds)
 }
 
 func (a *agent) revoke(event holdEvent) {
 	a.lock.Lock()
 	defer a.lock.Unlock()
 	if hold := a.holds[event.Tag]; hold != nil {
-		delete(a.holds, event.Tag)
 		hold.id = event.Hold
 		hold.revoke(event.Reason)
 	} else {

@@ -145,7 +145,9 @@ impl Api {
 fn problem(error: HoldError) -> Problem {
     match error {
         HoldError::NotCurrent => {
-            Problem::new(ProblemKind::NotCurrent, "the cache has no lease that covers holds")
+            let detail = "the cache has no lease that covers holds, or cannot reach a node that \
+                          has a leader to put this server on record";
+            Problem::new(ProblemKind::NotCurrent, detail)
         }
         HoldError::TooMany => Problem::new(
             ProblemKind::Overloaded,

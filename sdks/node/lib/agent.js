@@ -80,7 +80,7 @@ class Agent {
     try {
       const reply = await this.#request("POST", "/v1/holds/streams");
       reply.socket.setTimeout(0);
-      endOnSilence(reply);
+      endOnSilence(reply, () => this.#revokeAll());
       for await (const line of createInterface({ input: reply })) {
         const { event, stream, hold, tag, reason } = JSON.parse(line);
         if (event === "revoked") this.#revoke(hold, tag, reason);
@@ -99,11 +99,16 @@ class Agent {
     }
   }
 
+  /** Returns whether a session is open. To hang up would tell the agent that it has ended. */
+  #revokeAll() {
+    for (const claim of [...this.#claims.values()]) claim.revoke("not_current");
+    return this.#claims.size > 0;
+  }
+
   /** @param {string} id @param {number} tag @param {string} reason */
   #revoke(id, tag, reason) {
     const claim = this.#claims.get(tag);
     if (claim) {
-      this.#claims.delete(tag);
       claim.id = id;
       claim.revoke(reason);
     } else {
@@ -144,14 +149,19 @@ class Agent {
   }
 }
 
-/** @param {http.IncomingMessage} reply */
-function endOnSilence(reply) {
+/**
+ * @param {http.IncomingMessage} reply
+ * @param {() => boolean} onSilence Says whether to wait on.
+ */
+function endOnSilence(reply, onSilence) {
   let isSilent = false;
   const timer = setTimeout(async () => {
     isSilent = true;
     // If the event loop was blocked, heartbeats may be waiting to be read.
     await nextTurn();
-    if (isSilent) reply.destroy(new Error("the agent is silent"));
+    if (!isSilent || reply.destroyed) return;
+    if (onSilence()) timer.refresh();
+    else reply.destroy(new Error("the agent is silent"));
   }, SILENCE_MS).unref();
   reply.on("close", () => clearTimeout(timer));
   reply.on("data", () => {

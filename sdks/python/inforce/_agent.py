@@ -11,7 +11,7 @@ import os
 import socket
 import threading
 import weakref
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from contextlib import closing, suppress
 from typing import Any
 
@@ -28,6 +28,9 @@ TIMEOUT = 5.0
 IDS_AT_ONCE = 1000
 
 Events = Generator[dict[str, Any], None, None]
+
+# It is called after each silence, and says whether to wait on.
+Patience = Callable[[], bool] | None
 
 # By pid too, since a server that forks in C may run no hook.
 _links: dict[tuple[int, str], "_Link"] = {}
@@ -91,7 +94,7 @@ class _Link:
             self._confirm(id)
 
     def _open(self) -> str:
-        events = _request(self._path, "POST /v1/holds/streams", silence=SILENCE)
+        events = _request(self._path, "POST /v1/holds/streams", on_silence=self._revoke_all)
         stream: str = _first(events)["stream"]
         with self._lock:
             threading.Thread(None, self._listen, "inforce-holds", [events], daemon=True).start()
@@ -111,9 +114,17 @@ class _Link:
             for claim in claims.values():
                 claim.revoke("not_current")
 
+    def _revoke_all(self) -> bool:
+        """Returns whether a session is open. To hang up would tell the agent that it has ended."""
+        with self._lock:
+            claims = list(self._claims.values())
+        for claim in claims:
+            claim.revoke("not_current")
+        return bool(claims)
+
     def _revoke(self, event: dict[str, Any]) -> None:
         with self._lock:
-            if claim := self._claims.pop(event["tag"], None):
+            if claim := self._claims.get(event["tag"]):
                 claim.id = event["hold"]
         if claim:
             claim.revoke(event["reason"])
@@ -143,7 +154,7 @@ class _Link:
                 list(_request(self._path, f"DELETE /v1/holds/{','.join(ids)}"))
 
 
-def _request(path: str, route: str, body: bytes = b"", silence: float = TIMEOUT) -> Events:
+def _request(path: str, route: str, body: bytes = b"", on_silence: Patience = None) -> Events:
     """The lines of the reply. In HTTP/1.0 it has no chunks, and ends with its connection."""
     owner = os.getpid()
     with socket.socket(socket.AF_UNIX) as connection:
@@ -152,20 +163,31 @@ def _request(path: str, route: str, body: bytes = b"", silence: float = TIMEOUT)
         connection.connect(path)
         head = f"{route} HTTP/1.0\r\nHost: localhost\r\nContent-Length: {len(body)}\r\n\r\n"
         connection.sendall(head.encode() + body)
-        lines = _lines(connection, owner)
+        lines = _lines(connection, owner, on_silence)
         if not (headers := list(itertools.takewhile(bytes.strip, lines))):
             raise ConnectionError("no reply")
         if (status := int(headers[0].split()[1])) >= 300:
             raise _problem(status, _parse(b"".join(lines)))
-        connection.settimeout(silence)
+        connection.settimeout(SILENCE if on_silence else TIMEOUT)
         yield from map(_parse, lines)
 
 
-def _lines(connection: socket.socket, owner: int) -> Generator[bytes, None, None]:
+def _lines(
+    connection: socket.socket, owner: int, on_silence: Patience
+) -> Generator[bytes, None, None]:
     """`makefile` would do, but for its lock, which a forked child inherits while it is taken."""
+
+    def has_more() -> bool:
+        while True:
+            try:
+                return bool(connection.recv(1, socket.MSG_PEEK))
+            except TimeoutError:
+                if not (on_silence and os.getpid() == owner and on_silence()):
+                    raise
+
     rest = b""
     # A greenlet that waits here goes on in a forked child too, and must take nothing there.
-    while connection.recv(1, socket.MSG_PEEK) and os.getpid() == owner:
+    while has_more() and os.getpid() == owner:
         *lines, rest = (rest + connection.recv(65536)).split(b"\n")
         yield from lines
     if rest:

@@ -185,7 +185,8 @@ class Cache:
         `on_revoke` must make the block end. It runs in a thread of its own, or under `async with`
         in a task, where its result is awaited. Without it, the block must watch `Hold.wait`.
         The revoking write waits up to `close_within` seconds for the block to end. After half of
-        that, an `async with` block is cancelled, and raises `Denied` or `NotCurrent`.
+        that, an `async with` block is cancelled when it awaits asyncio's sleep, or one of its
+        events, locks or queues, and raises `Denied` or `NotCurrent`.
         """
         if self._keeper is None:
             raise BadArgument("a hold needs the path of a local cache", "bad_setting")

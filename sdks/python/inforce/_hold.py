@@ -7,6 +7,7 @@ closed may still hand the block the messages that were queued.
 """
 
 import asyncio
+import gc
 import inspect
 import logging
 import os
@@ -28,6 +29,23 @@ _FAILED = "on_revoke failed, so its session may still be open"
 
 # An event loop keeps only weak references to its tasks.
 _closing: set[asyncio.Task[None]] = set()
+
+# To cancel one of these waits ends it. A thread or another task would work on after the block.
+_PLAIN_WAITS = {
+    wait.__code__
+    for wait in (
+        asyncio.sleep,
+        asyncio.Event.wait,
+        asyncio.Condition.wait,
+        asyncio.Lock.acquire,
+        asyncio.Semaphore.acquire,
+        asyncio.Queue.get,
+        asyncio.Queue.put,
+    )
+}
+
+# Seconds between looks at a block that cannot be cancelled just now.
+_LOOK_EVERY = 0.01
 
 
 class Keeper(Protocol):
@@ -118,6 +136,7 @@ class Hold:
         # The task that is inside the `async with` block, if any.
         self._task: asyncio.Task[Any] | None = None
         self._has_interrupted = False
+        self._has_callback_failed = False
 
     def __bool__(self) -> NoReturn:
         raise TypeError("a hold is neither true nor false: enter it with `with`")
@@ -173,7 +192,13 @@ class Hold:
                 raise _revoked(self.reason or "denied", "the hold was revoked") from None
 
     def _interrupt(self) -> None:
-        self._has_interrupted = self._task is not None and self._task.cancel()
+        # To end the block after a failed callback would confirm a session whose socket may be open.
+        if self._task is None or self._task.done() or self._has_callback_failed:
+            return
+        if _is_in_plain_wait(self._task):
+            self._has_interrupted = self._task.cancel()
+        else:
+            self._task.get_loop().call_later(_LOOK_EVERY, self._interrupt)
 
     def _adopt(self) -> None:
         if self._claim.pid is not None:
@@ -199,18 +224,32 @@ class Hold:
     def _close_in_task(self, loop: asyncio.AbstractEventLoop, close: Callable[[], object]) -> None:
         async def run() -> None:
             half_its_time = self._claim.request["close_within_ms"] / 2000
-            interruption = loop.call_later(half_its_time, self._interrupt)
+            loop.call_later(half_its_time, self._interrupt)
             try:
                 if inspect.isawaitable(closing := close()):
                     await closing
             except Exception:
-                # To end the block now would confirm a session whose socket may be open.
-                interruption.cancel()
+                self._has_callback_failed = True
                 _log.exception(_FAILED)
             finally:
                 self._claim.finish_closing()
 
         _start_soon(loop, run)
+
+
+def _is_in_plain_wait(task: asyncio.Task[Any]) -> bool:
+    """Follows what the task awaits, down to the innermost coroutine."""
+    awaited: object = task.get_coro()
+    while awaited is not None:
+        if inspect.iscoroutine(awaited):
+            if awaited.cr_code in _PLAIN_WAITS:
+                return True
+            awaited = awaited.cr_await
+        else:
+            # A step of an `async for` has no attribute that names its generator.
+            generators = filter(inspect.isasyncgen, gc.get_referents(awaited))
+            awaited = next((it.ag_await for it in generators), None)
+    return False
 
 
 def _start_soon(loop: asyncio.AbstractEventLoop, job: Job) -> None:

@@ -30,8 +30,11 @@ pub(super) struct Stream {
     ended: Sender<String>,
 }
 
-/// By tag, until the stream ends. No callback is run or dropped under the lock, since it may own a hold.
-struct Callbacks(Mutex<Option<HashMap<u64, Callback>>>);
+/// Those that are open, by tag, with their callbacks unless they have been told to end.
+type Sessions = HashMap<u64, Option<Callback>>;
+
+/// Until the stream ends. No callback is run or dropped under the lock, since it may own a hold.
+struct Callbacks(Mutex<Option<Sessions>>);
 
 impl Stream {
     pub(super) fn open(socket: &Socket) -> Result<Self, HoldError> {
@@ -69,7 +72,7 @@ impl Stream {
     /// Gives the tag that calls `callback`, unless the stream has ended.
     pub(super) fn file(&self, callback: Callback) -> Option<u64> {
         let tag = self.tags.fetch_add(1, Ordering::Relaxed);
-        self.callbacks.lock().as_mut()?.insert(tag, callback);
+        self.callbacks.lock().as_mut()?.insert(tag, Some(callback));
         Some(tag)
     }
 
@@ -77,7 +80,7 @@ impl Stream {
         if self.owner != process::id() {
             return;
         }
-        self.callbacks.take(tag);
+        self.callbacks.remove(tag);
         if let Some(hold) = hold {
             _ = self.ended.send(hold);
         }
@@ -93,34 +96,55 @@ impl Drop for Stream {
 }
 
 impl Callbacks {
-    fn lock(&self) -> MutexGuard<'_, Option<HashMap<u64, Callback>>> {
+    fn lock(&self) -> MutexGuard<'_, Option<Sessions>> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn take(&self, tag: u64) -> Option<Callback> {
-        self.lock().as_mut()?.remove(&tag)
+    fn remove(&self, tag: u64) -> Option<Callback> {
+        self.lock().as_mut()?.remove(&tag)?
+    }
+
+    /// Returns whether the session is open.
+    fn revoke(&self, tag: u64, revocation: Revocation) -> bool {
+        let session = self.lock().as_mut().and_then(|it| it.get_mut(&tag).map(Option::take));
+        session.map(|callback| call(callback, revocation)).is_some()
+    }
+
+    /// Returns whether any session is open.
+    fn revoke_all(&self) -> bool {
+        let tags = Vec::from_iter(self.lock().iter().flat_map(|it| it.keys().copied()));
+        tags.iter().for_each(|&tag| _ = self.revoke(tag, silence()));
+        !tags.is_empty()
     }
 }
 
-/// A stream that breaks, or is silent for the grace period, takes all its sessions with it.
+/// A stream that breaks, or is silent for the grace period, takes all its sessions with it. A silent one
+/// stays open for as long as any of them does, since to hang up would tell the agent that they have ended.
 fn listen(mut events: Events, callbacks: &Callbacks, ended: &Sender<String>) {
-    while let Ok(event) = events.next() {
-        let Event::Revoked { hold, tag, position, reason } = event else { continue };
-        match callbacks.take(tag) {
-            Some(callback) => call(callback, Revocation { reason, position: Some(position) }),
-            None => _ = ended.send(hold),
+    loop {
+        match events.next() {
+            Ok(Event::Revoked { hold, tag, position, reason }) => {
+                if !callbacks.revoke(tag, Revocation { reason, position: Some(position) }) {
+                    _ = ended.send(hold);
+                }
+            }
+            Ok(_) => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock && callbacks.revoke_all() => {}
+            Err(_) => break,
         }
     }
     let remaining = callbacks.lock().take().unwrap_or_default();
     _ = events.connection().shutdown(Shutdown::Both);
-    for callback in remaining.into_values() {
-        call(callback, Revocation { reason: "not_current".into(), position: None });
-    }
+    remaining.into_values().for_each(|callback| call(callback, silence()));
+}
+
+fn silence() -> Revocation {
+    Revocation { reason: "not_current".into(), position: None }
 }
 
 /// One session's panic must not leave the others open.
-fn call(callback: Callback, revocation: Revocation) {
-    _ = catch_unwind(AssertUnwindSafe(|| callback(revocation)));
+fn call(callback: Option<Callback>, revocation: Revocation) {
+    _ = catch_unwind(AssertUnwindSafe(|| callback.map(|it| it(revocation))));
 }
 
 /// A confirmation that is lost errs on the safe side: its hold counts as unconfirmed.

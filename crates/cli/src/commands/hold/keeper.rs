@@ -2,10 +2,11 @@
 //!
 //! A process that gets SIGKILL can end nothing, so there are two, and each adopts the orphans below it.
 //! `inforce hold` has the hold. Its child, the keeper, runs the command, and ends the session when it gets
-//! SIGTERM, which the kernel sends it if `inforce hold` dies. If the keeper dies instead, `inforce hold`
-//! inherits the session and ends it. The keeper has a name and a process group of its own, so that a
-//! signal to a whole job, or to every `inforce`, spares it. Should both die at once, the kernel kills the
-//! command itself, which asks for that in a last step before it is executed.
+//! SIGTERM. If `inforce hold` dies, the agent may take the session for ended, so the keeper, which the
+//! kernel tells of that, kills it at once. If the keeper dies instead, `inforce hold` inherits the session
+//! and ends it. The keeper has a name and a process group of its own, so that a signal to a whole job, or
+//! to every `inforce`, spares it. Should both die at once, the kernel kills the command itself, which asks
+//! for that in a last step before it is executed.
 
 use std::env;
 use std::ffi::OsString;
@@ -16,6 +17,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use nix::unistd::getpgrp;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal, setpgid};
+use tokio::signal::unix::{self, SignalKind};
+use tokio::time::timeout;
 
 use super::session::Session;
 use super::signals::Signals;
@@ -25,6 +28,9 @@ use crate::runtime::block_on;
 /// The names under which this program is started again. They take no flags and no settings.
 const KEEPER: &str = "hold-keeper";
 const LAST_STEP: &str = "hold-command";
+
+/// Tells the keeper that `inforce hold` has died. It is among the [`Signals`] that end a session.
+const ORPHANED: Signal = Signal::POWER;
 
 /// What starts a keeper. It kills the processes that outlast SIGTERM by `patience`.
 pub(super) fn of(command: &[OsString], patience: Duration) -> Command {
@@ -56,7 +62,8 @@ pub(crate) fn play_part() -> Option<Result<ExitCode>> {
 async fn keep(parent: &OsString, patience: &OsString, command: &[OsString]) -> Result<ExitCode> {
     let patience = Duration::from_micros(patience.to_string_lossy().parse()?);
     let mut signals = Signals::catch()?;
-    tie_to(parent, Signal::TERM)?;
+    let mut orphaned = unix::signal(SignalKind::from_raw(ORPHANED.as_raw()))?;
+    tie_to(parent, ORPHANED)?;
     let mut last_step = this_program_as(LAST_STEP);
     // The command stays in the group that has the terminal. One from outside a container has no id here.
     let group = getpgrp().as_raw();
@@ -65,7 +72,8 @@ async fn keep(parent: &OsString, patience: &OsString, command: &[OsString]) -> R
     }
     let mut session = Session::start(last_step.args(command))?;
     session.lasts(&mut signals).await;
-    Ok(session.end(patience).await?.into())
+    let is_orphaned = timeout(Duration::ZERO, orphaned.recv()).await.is_ok();
+    Ok(session.end(if is_orphaned { Duration::ZERO } else { patience }).await?.into())
 }
 
 fn execute(parent: &OsString, program: &OsString, arguments: &[OsString]) -> Result<ExitCode> {

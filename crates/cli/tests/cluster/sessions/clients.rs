@@ -58,6 +58,28 @@ async fn a_worker_confirms_by_dropping_its_hold_and_ends_its_sessions_if_the_age
     eventually("a new stream opens", async || matches!(hold(&holds, "bo"), Ok(Some(_)))).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_workers_open_session_still_counts_after_its_agent_has_been_silent() {
+    let cluster = server().await;
+    let holds = Holds::open(&cluster.server(0).cache);
+    let (stuck, told) = hold(&holds, "ana").unwrap().unwrap();
+    cluster.server(0).freeze();
+    told.await.unwrap();
+    cluster.server(0).thaw();
+    eventually("a new hold is taken", async || matches!(hold(&holds, "bo"), Ok(Some(_)))).await;
+    let mut ids = (0..).map(|id: u32| id.to_string());
+    let mut remove = async || {
+        let receipt = write(&cluster, 0, &ids.next().unwrap(), change("revoke", "ana")).await;
+        receipt["holds"].clone()
+    };
+    eventually("the server is heard", async || remove().await["servers_unheard"] == 0).await;
+    for _ in 0..2 {
+        assert_eq!(remove().await["unconfirmed"], 1, "the session is forgotten");
+    }
+    drop(stuck);
+    eventually("it is confirmed", async || remove().await == counts(0, 0)).await;
+}
+
 #[tokio::test]
 async fn a_command_and_all_that_it_started_are_gone_when_the_revocation_returns() {
     let cluster = server().await;
@@ -145,6 +167,20 @@ async fn a_killed_hold_takes_its_command_and_all_that_it_started() {
         };
         eventually(victims, async || [keeper, shell, job].into_iter().all(has_ended)).await;
     }
+}
+
+/// The agent forgets a revoked session when its holder dies, so the command gets no time to tidy up.
+#[tokio::test]
+async fn the_command_of_a_killed_hold_is_killed_at_once() {
+    let cluster = server().await;
+    let script = "trap 'echo worked on' TERM; echo begun; while :; do sleep 60 & wait; done";
+    let command = inforce("hold ana read ward/4 --close-within 1s --cache");
+    let command = command.arg(&cluster.server(0).cache).arg("--").arg("sh").arg("-c").arg(script);
+    let mut wrapper = command.spawn();
+    let mut lines = BufReader::new(wrapper.stdout.take().unwrap()).lines();
+    assert_eq!(lines.next_line().await.unwrap().unwrap(), "begun");
+    wrapper.kill().await.unwrap();
+    assert_eq!(lines.next_line().await.unwrap(), None);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -103,7 +103,7 @@ final class Agent implements Keeper {
 
   private void listen(AgentReply reply) {
     try (reply) {
-      reply.tolerate(SILENCE_MS);
+      reply.tolerate(SILENCE_MS, this::revokeAll);
       while (true) {
         JsonObject event = reply.next();
         if (event.get("event").getAsString().equals("revoked")) {
@@ -117,6 +117,16 @@ final class Agent implements Keeper {
     }
   }
 
+  /** Returns whether a session is open. To hang up would tell the agent that it has ended. */
+  private boolean revokeAll() {
+    List<Hold> open;
+    synchronized (this) {
+      open = List.copyOf(holds.values());
+    }
+    open.forEach(hold -> hold.revoke("not_current"));
+    return !open.isEmpty();
+  }
+
   private synchronized List<Hold> abandonStream() {
     var abandoned = List.copyOf(holds.values());
     holds.clear();
@@ -128,7 +138,7 @@ final class Agent implements Keeper {
     String id = event.get("hold").getAsString();
     Hold hold;
     synchronized (this) {
-      hold = holds.remove(event.get("tag").getAsLong());
+      hold = holds.get(event.get("tag").getAsLong());
       if (hold == null) {
         confirm(id);
         return;

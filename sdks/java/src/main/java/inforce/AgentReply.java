@@ -18,6 +18,7 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 
 /**
  * The lines of one reply from the agent's Unix socket, which Java's HTTP client cannot reach. In
@@ -31,6 +32,7 @@ final class AgentReply implements Closeable {
   private final BufferedReader lines = new BufferedReader(new InputStreamReader(new Input(), UTF_8));
   private Selector selector;
   private long patienceMs = TIMEOUT_MS;
+  private BooleanSupplier onSilence = () -> false;
 
   private AgentReply() throws IOException {}
 
@@ -56,9 +58,10 @@ final class AgentReply implements Closeable {
     }
   }
 
-  /** From now on, reading fails after this much silence. */
-  void tolerate(long silenceMs) {
+  /** From now on, reading fails after this much silence, unless {@code onSilence} says to wait on. */
+  void tolerate(long silenceMs, BooleanSupplier onSilence) {
     patienceMs = silenceMs;
+    this.onSilence = onSilence;
   }
 
   @Override
@@ -115,8 +118,11 @@ final class AgentReply implements Closeable {
 
   private void await(int operation) throws IOException {
     channel.register(selector, operation);
-    if (selector.select(key -> {}, patienceMs) == 0) {
-      throw new IOException(Thread.currentThread().isInterrupted() ? "interrupted" : "no reply");
+    while (selector.select(key -> {}, patienceMs) == 0) {
+      boolean isInterrupted = Thread.currentThread().isInterrupted();
+      if (isInterrupted || !onSilence.getAsBoolean()) {
+        throw new IOException(isInterrupted ? "interrupted" : "no reply");
+      }
     }
   }
 
