@@ -11,3 +11,5 @@ State: mended.
 **Test.** In `sdks/conformance/test_python_sql.py`, on SQLite and PostgreSQL: `test_sqlalchemy_refuses_many_values_of_which_only_some_are_the_rows`, `test_sqlalchemy_refuses_a_filter_for_another_alias_than_the_querys` and `test_django_is_exact_for_the_join_that_it_runs_or_refuses`. All 6 cases failed without the fix.
 
 **Cost.** Some queries that were right are refused, since they look like the mistake: a `union` branch that is meant for every row, and a column from a self-join that is not planned with `via`.
+
+**Review.** An independent tester tried about 100 more queries, and found five kinds that listed wrongly: the filter as a column beside an alias, a `select` that correlates the table of its own values, a forgotten prefix in Django, an aggregate over a second join, and an untied subquery for a single column. Those are refused now, and are in the same tests. Two slips still pass, since each reads like a join that was meant: a `select` whose own two tables are not joined, and a tie to the row's own foreign key to its parent.

@@ -827,6 +827,11 @@ def test_sqlalchemy_refuses_many_values_of_which_only_some_are_the_rows(engine):
         with pytest.raises(inforce.BadArgument, match="correlate"):
             select(rows)
 
+    only_joined = sa.select(TEAMS.c.team).where(TEAMS.c.chart == Chart.id).correlate(Chart, TEAMS)
+    search = sa.select(Chart.id).join(TEAMS, TEAMS.c.chart == Chart.id)
+    with pytest.raises(inforce.BadArgument, match="correlate"):
+        ids(engine, search.where(plan.sqlalchemy(id=Chart.id, team=only_joined)))
+
     both = sa.union(joined, even).subquery()
     own = sa.select(TEAMS).where(TEAMS.c.chart == Chart.id).correlate(Chart)
     for rows in [
@@ -862,6 +867,8 @@ def test_sqlalchemy_refuses_a_filter_for_another_alias_than_the_querys(engine):
         *(it.where(visible(chart, ward=Chart.ward)) for it in (alone, beside)),
         *(it.where(visible(chart, team=Chart)) for it in (alone, beside)),
         beside.where(visible(chart, ward=ward_of(Chart))),
+        sa.select(chart.id, visible(Chart)),
+        alone.where(visible(chart, ward=sa.select(sa.func.max(Chart.ward)).scalar_subquery())),
     ]:
         with pytest.raises(inforce.BadArgument):
             ids(engine, query)
@@ -890,7 +897,8 @@ def test_django_is_exact_for_the_join_that_it_runs_or_refuses(engine):
         return type(name, (models.Model,), {"__module__": __name__, **fields})
 
     floor = define("Floor")
-    file = define("File", floor=models.ForeignKey(floor, models.CASCADE))
+    older = models.ForeignKey("self", models.CASCADE, null=True, related_name="+")
+    file = define("File", floor=models.ForeignKey(floor, models.CASCADE), older=older)
     care = define("Care", file=models.ForeignKey(file, models.CASCADE), team=models.IntegerField())
     with connections[engine.name].schema_editor() as editor:
         for it in (floor, file, care):
@@ -916,7 +924,14 @@ def test_django_is_exact_for_the_join_that_it_runs_or_refuses(engine):
     odd, even = (cares.filter(team=it) for it in (1, 2))
     row = models.OuterRef(models.OuterRef("pk"))
     of_floor = cares.filter(file=models.OuterRef("pk"))
+    store = store_of(["ward"], [("user:a", "reads", "chart:2")])
+    by_ward = store.plan("user:a", "can_read", "chart", columns={"ward": Link("ward")})
     for query in [
+        lambda: cares.filter(visible("file__pk", of_floor)),
+        lambda: floors.annotate(files=models.Count("file")).filter(visible("file__pk")),
+        lambda: files.filter(by_ward.django(id="pk", ward="older__floor")),
+        lambda: files.filter(by_ward.django(id="older__pk", ward="floor")),
+        lambda: files.filter(by_ward.django(id="pk", ward=models.Subquery(floors.values("pk")))),
         lambda: hers(visible("file__pk")),
         lambda: floors.filter(visible("file__pk", of_floor)),
         lambda: floors.filter(visible("file__pk")).filter(file__pk__gt=0).values_list("file__pk"),
@@ -929,6 +944,8 @@ def test_django_is_exact_for_the_join_that_it_runs_or_refuses(engine):
 
     assert list(floors.filter(visible("file__pk")).values_list("file__pk", flat=True)) == [1]
     assert list(among(odd.filter(file=row), even.filter(file=row))) == [1]
-    store = store_of(["ward"], [("user:a", "reads", "chart:2")])
+    assert list(cares.filter(visible("file__pk")).values_list("pk", flat=True)) == [0]
+    files.filter(pk=3).update(older=2)
+    assert [it.pk for it in files.filter(by_ward.django(id="older", ward="older__floor"))] == [3]
     for user, listed in [("user:a", [2]), ("user:b", [None])]:
         assert list(hers(store.plan(user, "reads", "chart").django(id="file__pk"))) == listed

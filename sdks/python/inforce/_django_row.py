@@ -47,8 +47,13 @@ class OneRow(models.Expression):  # type: ignore[misc]
         query = compiler.query
         to_row = self._check_single_fields(query)
         for name, field in self.fields.items():
+            columns = _columns(field)
+            if isinstance(field, models.Subquery | Query) and not columns:
+                _refuse(f"the queryset of {name} gives every row the same values: {TIE}")
             if isinstance(field, models.Exists):
-                _check_tie(query, name, _aliases(field), to_row, name in self.via)
+                _check_tie(query, name, columns, to_row, name in self.via)
+            if name not in self.via:
+                _check_rows(query, name, field, _columns(self.fields["id"]))
         _check_shown(query, to_row)
         return "1 = 1", []
 
@@ -57,10 +62,10 @@ class OneRow(models.Expression):  # type: ignore[misc]
 
         Returns the joins to the row itself, as when a query for wards reaches their charts.
         """
-        to_row = _joins_to_many(query, _aliases(self.fields["id"]))
+        to_row = _joins_to_many(query, _columns(self.fields["id"]))
         for name, field in self.fields.items():
             is_single = not isinstance(field, models.Exists)
-            if is_single and _joins_to_many(query, _aliases(field)) - to_row:
+            if is_single and _joins_to_many(query, _columns(field)) - to_row:
                 _refuse(
                     f"a row can have several values of {name}: plan with many=True, and give a "
                     "queryset of them and their field. If it has only one, give a Subquery"
@@ -68,9 +73,7 @@ class OneRow(models.Expression):  # type: ignore[misc]
         return to_row
 
 
-def _check_tie(query: Any, name: str, tied_to: set[str], to_row: set[str], is_via: bool) -> None:
-    if not tied_to:
-        _refuse(f"the queryset of {name} gives every row the same values: {TIE}")
+def _check_tie(query: Any, name: str, tied_to: set[Any], to_row: set[str], is_via: bool) -> None:
     joins = _joins_to_many(query, tied_to)
     # Only the object of another column can lie on the way to the row.
     if joins - to_row or (to_row - joins and not is_via):
@@ -80,22 +83,54 @@ def _check_tie(query: Any, name: str, tied_to: set[str], to_row: set[str], is_vi
         )
 
 
+def _check_rows(query: Any, name: str, field: Any, ids: set[Any]) -> None:
+    """A forgotten prefix reads another row of the id's model, or ties by another model's key."""
+    if len(ids) != 1:
+        return
+    [id] = ids
+    path = _path(query, id.alias)
+    model = id.target.model
+    # Django reads the key of a related row from the foreign key, and makes no join for it.
+    if id.target.is_relation and not id.target.primary_key:
+        path = [*path, id.target]
+        model = id.target.related_model
+    for column in _columns(field):
+        own = _path(query, column.alias)
+        if own == path or [*own, column.target] == path or column.alias not in query.alias_map:
+            continue
+        is_on_the_way = own == path[: len(own)] and not all(
+            it.one_to_one for it in path[len(own) :]
+        )
+        is_other_key = isinstance(field, models.Exists) and column.target.primary_key
+        if column.target.model is model or (is_on_the_way and is_other_key):
+            _refuse(
+                f"{name} is read from another row than id is: give both the same path, or plan "
+                "it with `via` if it is another row's"
+            )
+
+
+def _path(query: Any, alias: str) -> list[Any]:
+    """The relations that lead from the query's model to a table."""
+    join = query.alias_map.get(alias)
+    return [*_path(query, join.parent_alias), join.join_field] if join and join.parent_alias else []
+
+
 def _check_shown(query: Any, to_row: set[str]) -> None:
     """Each call of `filter` joins a relation anew, and `values` reads only one of those joins."""
     selected = [*query.select, *query.annotation_select.values()]
-    shown = _joins_to_many(query, _all_aliases(selected, frozenset()))
+    shown = _joins_to_many(query, _all_columns(selected, frozenset()))
     unseen = {query.alias_map[it].join_field for it in to_row - shown}
     if unseen & {query.alias_map[it].join_field for it in shown - to_row}:
         _refuse(
             "the query shows other rows than the filter tests, since it joins their table twice: "
-            "put all conditions on them into one call of filter, before values"
+            "put all conditions on them into one call of filter, before values or annotate"
         )
 
 
-def _joins_to_many(query: Any, aliases: set[str]) -> set[str]:
-    """The joins on the way to these tables that follow a key backwards, unless it is unique."""
+def _joins_to_many(query: Any, columns: set[Any]) -> set[str]:
+    """The joins on the way to these columns that follow a key backwards, unless it is unique."""
     found = set()
-    for alias in aliases:
+    for alias in {it.alias for it in columns}:
         while (join := query.alias_map.get(alias)) and join.parent_alias:
             key = join.join_field
             if isinstance(key, models.ForeignObjectRel) and not key.field.unique:
@@ -104,27 +139,28 @@ def _joins_to_many(query: Any, aliases: set[str]) -> set[str]:
     return found
 
 
-def _aliases(value: Any, inner: frozenset[str] = frozenset()) -> set[str]:
-    """The query's tables that an expression reads row by row, which an aggregate does not.
+def _columns(value: Any, inner: frozenset[str] | None = None) -> set[Any]:
+    """The query's columns that an expression reads, and not those of `inner` subqueries.
 
-    `inner` has the tables of the subqueries that the expression is in.
+    With no `inner` at all, it leaves out aggregates, which give a row one value whatever they join.
     """
     if isinstance(value, models.expressions.Col):
-        return {value.alias} - inner
+        return set() if value.alias in (inner or ()) else {value}
     if isinstance(value, Query) and value.combinator:
-        branches = [_aliases(it, inner) for it in value.combined_queries]
+        branches = [_columns(it, inner) for it in value.combined_queries]
         if value.combinator == "union" and any(branches) and not all(branches):
             _refuse(f"a branch of a union gives every row the same values: {TIE}")
         return set().union(*branches)
     if isinstance(value, Query):
-        return _all_aliases([value.where, *value.annotations.values()], inner | {*value.alias_map})
-    if isinstance(value, models.Aggregate) and not inner:
+        tables = frozenset([*(inner or ()), *value.alias_map])
+        return _all_columns([value.where, *value.annotations.values()], tables)
+    if isinstance(value, models.Aggregate) and inner is None:
         return set()
-    return _all_aliases(getattr(value, "get_source_expressions", list)(), inner)
+    return _all_columns(getattr(value, "get_source_expressions", list)(), inner)
 
 
-def _all_aliases(values: list[Any], inner: frozenset[str]) -> set[str]:
-    return {alias for it in values for alias in _aliases(it, inner)}
+def _all_columns(values: list[Any], inner: frozenset[str] | None) -> set[Any]:
+    return {column for it in values for column in _columns(it, inner)}
 
 
 def _refuse(message: str) -> NoReturn:

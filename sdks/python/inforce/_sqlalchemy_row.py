@@ -58,9 +58,16 @@ def _compile(row: OneRow, compiler: SQLCompiler, **options: Any) -> str:
             statement = _Statement(compiler.stack[-1], ids)
             for column in columns:
                 name, value = column.clauses
-                read = _Trial(compiler, ids, name.name).outer_columns(value, options)
-                if isinstance(value, sa.Exists) and not read:
+                trial = _Trial(compiler, ids, name.name)
+                read = trial.outer_columns(value, options)
+                is_many = isinstance(value, sa.Exists)
+                if (is_many or trial.has_own_table) and not read:
                     _refuse(f"the select of {name.name} gives every row the same values: {TIE}")
+                if is_many and not trial.has_own_table and _names(read) - statement.home:
+                    _refuse(
+                        f"the select of {name.name} reads only what the query has joined: leave "
+                        "the table of its values out of correlate"
+                    )
                 for it in read:
                     statement.check(name.name, it.table, isinstance(column, Via))
     return "1 = 1"
@@ -76,6 +83,7 @@ class _Trial:
         self.ids = ids
         self.name = name
         self.outer: list[Any] = []
+        self.has_own_table = False
         # Each union, and those of its branches that read a table outside it, by their addresses.
         self.unions: dict[int, tuple[Any, dict[int, Any]]] = {}
         self.recursive: set[int] = set()
@@ -106,6 +114,7 @@ class _Trial:
             selectable = select["selectable"]
             if not isinstance(selectable, sa.CompoundSelect):
                 if table.name in _names(select["asfrom_froms"]):
+                    self.has_own_table = True
                     self._check_own(select, table)
                     return
             elif branch and selectable.keyword.value.startswith("UNION"):
@@ -144,7 +153,9 @@ class _Statement:
             self.joined = self.joined.union(*more)
         is_select = isinstance(statement, sa.Select)
         shown = _names(statement.columns_clause_froms if is_select else [statement.table])
-        if own - self.joined and not (shown | around) & self.joined:
+        strays = [it for it in froms if getattr(it, "name", None) in shown - self.joined]
+        is_apart = own - self.joined and not (shown | around) & self.joined
+        if is_apart or any(_ids_in(it, ids) for it in strays):
             _refuse(
                 f"id is in {ids[0].table.description}, which the query does not join to its rows: "
                 "give the columns of the table or the alias that the query reads"
