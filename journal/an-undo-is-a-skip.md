@@ -56,4 +56,4 @@ An administrator's request is in the file as she sent it, so deleting lines is r
 
 - A part of a request cannot be undone. The operator repeats the part that was right.
 - The new trail shows the past without the mistake. Only the old archive shows who really had access.
-- A revocation that reaches somebody, but the wrong holder of a name after two lost renames, raises no doubt. Nothing that the restore has shows it.
+- Nothing that a restore has shows whether a name has passed to somebody else in the lost time. So [the release asks](bugs/revocation_hits_another_holder_of_the_name.md) about every name of the provider's in a removal.

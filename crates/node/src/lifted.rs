@@ -263,11 +263,34 @@ fn lifted(change: &Change) -> Option<(Lock, String)> {
             Some((Lock::Offboarding, subject_of(subject)))
         }
         Change::WriteTuple { user, tombstone: false, .. } => {
-            let object = user.split_once('#').map_or(user.as_str(), |(object, _)| object);
-            Some((Lock::Offboarding, also_covered(object).unwrap_or(object.into()).into_owned()))
+            Some((Lock::Offboarding, subject_of_user(user)))
         }
         _ => None,
     }
+}
+
+/// The people and groups that `change` names, each in its untyped spelling.
+pub(crate) fn subjects_in(change: &Change) -> Vec<String> {
+    match change {
+        Change::Grant { subject, .. }
+        | Change::Revoke { subject, .. }
+        | Change::RevokeAll { subject }
+        | Change::Suspend { subject }
+        | Change::Resume { subject } => vec![subject_of(subject)],
+        Change::Join { subject, group } | Change::Leave { subject, group } => {
+            vec![subject_of(subject), subject_of(group)]
+        }
+        Change::WriteTuple { user, .. } | Change::DeleteTuple { user, .. } => {
+            vec![subject_of_user(user)]
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// `team/night` for a tuple's user `team:night#member`.
+fn subject_of_user(user: &Name) -> String {
+    let object = user.split_once('#').map_or(user.as_str(), |(object, _)| object);
+    also_covered(object).unwrap_or(object.into()).into_owned()
 }
 
 /// One spelling for `user:ana` and `ana`.

@@ -91,7 +91,8 @@ impl Replay {
         self.flush()?;
         let Course::Noting(undo) = self.course else { panic!("no undo was prepared") };
         let trail = self.trail.latest().unhurried();
-        Ok(Original { undo, trail, directory: self.state.directory })
+        let revoked = self.state.revoked_certificates;
+        Ok(Original { undo, trail, directory: self.state.directory, revoked })
     }
 
     /// Leaves out the mistakes of `original`, which must be shown the same entries as this.
@@ -170,6 +171,9 @@ impl Replay {
             }
             Course::Noting(undo) => self.state.apply_noting(entry, &mut consequences, undo)?,
             Course::Undoing(original, mishaps) => {
+                if self.state.is_refused_for_mistakes(entry, &original.undo) {
+                    mishaps.push((entry.position, Mishap::Refused));
+                }
                 let mishap = self.state.apply_undoing(entry, &mut consequences, &original.undo)?;
                 mishaps.extend(mishap.map(|it| (entry.position, it)));
             }

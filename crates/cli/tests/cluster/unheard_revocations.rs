@@ -178,6 +178,18 @@ async fn what_the_archive_revokes_after_until_stays_revoked() {
 }
 
 #[tokio::test]
+async fn an_undo_takes_no_revocation_back() {
+    let cluster = one_node().await;
+    let archiver = cluster.archiver().await;
+    cluster.run_all(&[ISSUE, "backup before", "cert revoke stolen/cert.pem"]).await;
+    let position = cluster.client.audit(&Default::default()).await.unwrap().entries[0].position;
+    cluster.wait_for_archive().await;
+    archiver.kill();
+    lose_and_restore(&cluster, &format!("--replay --without {position}")).await;
+    assert!(!admits_eve(&cluster, 0).await, "the node admits a revoked certificate");
+}
+
+#[tokio::test]
 async fn a_restore_believes_no_node_that_only_the_authoritys_list_names() {
     let cluster = one_node().await;
     cluster.run_all(&["backup before"]).await;

@@ -8,7 +8,8 @@
 //!
 //! A removal of the hold that has removed nothing is a doubt too, if there is an identity provider. The
 //! restore may have lost a rename or a membership, which the provider will send again, and with it the
-//! access that was to be removed.
+//! access that was to be removed. So is one that has removed something from a name of the provider's,
+//! since in the lost time that name may have passed to somebody else.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -21,7 +22,9 @@ use inforce_ledger::{Op, Request};
 use inforce_rights::{Act, Actor, Credential, ROOT_ACTOR};
 use inforce_state::State;
 
-use super::{Lock, is_naming, is_providers, is_repeat, lifted, lines_of, locked, subject_of};
+use super::{
+    Lock, is_naming, is_providers, is_repeat, lifted, lines_of, locked, subject_of, subjects_in,
+};
 
 /// The id of each entry in which a restore notes something for the release.
 const NOTE: &str = "noted-by-restore";
@@ -53,6 +56,8 @@ pub(crate) struct Doubts {
     /// Removals, as lines for `inforce apply`.
     have_reached: HashSet<String>,
     have_missed: BTreeSet<String>,
+    /// Those from whom a removal that goes by their name has taken something.
+    have_lost: BTreeSet<String>,
 }
 
 impl Owed {
@@ -125,6 +130,7 @@ impl Doubts {
             let line = lines_of(std::slice::from_ref(change));
             if is_well_aimed || removed.as_ref().is_none_or(|it| it.contains(&mark)) {
                 self.have_reached.insert(line);
+                self.have_lost.extend(subjects_in(change).into_iter().filter(|_| !is_well_aimed));
             } else {
                 self.have_missed.insert(line);
             }
@@ -147,7 +153,17 @@ impl Doubts {
         let not_repeated = |what| format!("the restore has left out {what}: repeat that");
         let owed = acts.filter_map(|it| still_to_take(it, state));
         let owed = owed.chain(locks.map(|(_, subject)| format!("a lock-out of {subject}")));
-        let mut doubts = owed.map(not_repeated).chain(missed).chain(self.stated.into_iter().rev());
+        let provided = self.have_lost.iter().filter(|it| state.directory.has_subject(it));
+        let provided = Vec::from_iter(provided.map(String::as_str));
+        let passed_on = (!provided.is_empty()).then(|| {
+            format!(
+                "if the identity provider has given one of these names to somebody else in the lost \
+                 time, repeat its removals under the old name too: {}",
+                provided.join(", ")
+            )
+        });
+        let stated = self.stated.into_iter().rev();
+        let mut doubts = owed.map(not_repeated).chain(missed).chain(stated).chain(passed_on);
         let named = Vec::from_iter(doubts.by_ref().take(MAX_NAMED).map(|it| shortened(&it)));
         if named.is_empty() {
             return Ok(());

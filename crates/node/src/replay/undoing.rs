@@ -1,13 +1,16 @@
 //! What the true replay of an archive leaves for the one that [undoes](inforce_state::Undo) some requests.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 
-use inforce_api::{AuditEntry, AuditOutcome, AuditQuery, Name, PageSize};
+use inforce_api::{AuditEntry, AuditQuery, Name, PageSize};
 use inforce_audit::Reader;
-use inforce_protocol::Position;
+use inforce_ledger::fold_subject;
+use inforce_protocol::{CertificateId, Position};
 use inforce_scim::Directory;
 use inforce_state::{Mishap, Undo};
+
+use crate::lifted::subjects_in;
 
 /// The log as it really was.
 pub struct Original {
@@ -15,11 +18,13 @@ pub struct Original {
     pub(super) trail: Reader,
     /// At its end.
     pub(super) directory: Directory,
+    /// The certificates that were revoked by then.
+    pub revoked: Vec<CertificateId>,
 }
 
 /// A later request that an undo may have changed beyond what was meant.
 pub struct Affected {
-    /// As it had applied.
+    /// As it was.
     pub entry: AuditEntry,
     /// What is the matter with it now.
     pub why: String,
@@ -47,49 +52,58 @@ impl Original {
             let why = match mishap {
                 Mishap::Dropped => "no longer applies, so repeat any of it that should",
                 Mishap::NotJudged => "cannot be judged again, so it may carry the mistake along",
+                Mishap::Refused => {
+                    "was refused, perhaps only because of the mistake, so send it again if it should apply"
+                }
             };
             affected.push(Affected { entry: self.entry_at(position)?, why: why.to_owned() });
         }
         let unlike = self.directory.renames_since(directory);
-        for [old, new] in BTreeSet::from_iter(self.undo.renames().iter().cloned().chain(unlike)) {
-            let why = format!(
-                "and any later ones name {new}, who was called {old} without the mistake, so \
-                 repeat their removals under both names"
-            );
-            affected.extend(self.first_naming(new)?.map(|entry| Affected { entry, why }));
-        }
+        let renames = self.undo.renames().iter().cloned().chain(unlike);
+        affected.extend(self.first_naming(renames.collect())?);
         affected.sort_by_key(|it| it.entry.position);
         Ok(affected)
     }
 
     fn entry_at(&self, position: Position) -> io::Result<AuditEntry> {
-        let entry = self.first_after(position.previous(), None)?;
+        let entry = self.first_after(position.previous())?;
         let trimmed =
             || io::Error::other(format!("the audit trail has been trimmed past {position}"));
         entry.filter(|it| it.position == position).ok_or_else(trimmed)
     }
 
-    /// The first request after the first mistake that applied, is no mistake, and names `subject`.
-    fn first_naming(&self, subject: Name) -> io::Result<Option<AuditEntry>> {
+    /// For each of the `renames`, the first request after the first mistake that applied, is no mistake,
+    /// and has the new name. Any spelling counts, since a lock-out or a block covers them all.
+    fn first_naming(&self, renames: BTreeSet<[Name; 2]>) -> io::Result<Vec<Affected>> {
+        let mut sought: HashMap<String, Vec<[Name; 2]>> = HashMap::new();
+        for rename in renames {
+            sought.entry(fold_subject(&rename[1]).into_owned()).or_default().push(rename);
+        }
         let mistakes = self.undo.mistakes();
         let mut after = mistakes.first().copied().unwrap_or_default();
-        while let Some(entry) = self.first_after(after, Some(subject.clone()))? {
-            if entry.outcome == AuditOutcome::Applied && !mistakes.contains(&entry.position) {
-                return Ok(Some(entry));
+        let mut affected = Vec::new();
+        while !sought.is_empty() && after < self.trail.position() {
+            let (entries, next) = self.trail.follow(after).map_err(io::Error::other)?;
+            for entry in entries.iter().filter(|it| !mistakes.contains(&it.position)) {
+                let named = entry.changes.iter().flat_map(subjects_in);
+                for [old, new] in
+                    named.filter_map(|it| sought.remove(&*fold_subject(&it))).flatten()
+                {
+                    let why = format!(
+                        "and any later ones name {new}, who was called {old} without the mistake, so \
+                         repeat their removals under both names"
+                    );
+                    affected.push(Affected { entry: self.entry_at(entry.position)?, why });
+                }
             }
-            after = entry.position;
+            after = next;
         }
-        Ok(None)
+        Ok(affected)
     }
 
-    fn first_after(
-        &self,
-        position: Position,
-        subject: Option<Name>,
-    ) -> io::Result<Option<AuditEntry>> {
+    fn first_after(&self, position: Position) -> io::Result<Option<AuditEntry>> {
         const CHANGES_SHOWN: usize = 100;
         let mut query = AuditQuery {
-            subject,
             after: Some(position),
             oldest_first: true,
             limit: PageSize::try_from(1).expect("a page may have one entry"),

@@ -47,6 +47,11 @@ pub fn is_repeated_apart(change: &Change) -> bool {
 }
 
 impl Directory {
+    /// Whether one of the provider's users or groups has this subject, in any case.
+    pub fn has_subject(&self, subject: &str) -> bool {
+        [Kind::User, Kind::Group].into_iter().any(|it| self.named(it, subject).next().is_some())
+    }
+
     /// The name `before` and the name now of each user and group that has another.
     pub fn renames_since(&self, before: &Self) -> Vec<[Name; 2]> {
         let both = before.records.iter().zip(&self.records);

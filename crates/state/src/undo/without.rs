@@ -11,18 +11,18 @@ use std::collections::{BTreeSet, HashMap};
 use std::io;
 
 use bytes::Bytes;
-use inforce_api::{AuditOutcome, Name, Reason};
+use inforce_api::{Administration, AuditOutcome, Name, Reason};
 use inforce_audit::{EventKind, TrailInput};
-use inforce_ledger::Request;
+use inforce_ledger::{Outcome, Request};
 use inforce_log::{Body, Committed, Skipped, Stamp};
 use inforce_protocol::{NodeName, Position};
-use inforce_rights::ROOT_ACTOR;
-use inforce_scim::Naming;
+use inforce_rights::{Context, Done, ROOT_ACTOR};
+use inforce_scim::{Naming, Operation};
 
 use crate::command::Command;
 use crate::provision::{Answer, Progress};
 use crate::stage::{Hindsight, StageCommand, Step};
-use crate::{Consequences, State};
+use crate::{At, Consequences, State};
 
 /// What the true replay has shown.
 #[derive(Default)]
@@ -61,6 +61,8 @@ pub enum Mishap {
     Dropped,
     /// It has been applied as it was worked out with the mistakes.
     NotJudged,
+    /// It stays refused, although [it may have been only for the mistakes](State::is_refused_for_mistakes).
+    Refused,
 }
 
 /// An entry that can decide a request.
@@ -217,6 +219,34 @@ impl State {
             Some(Fate::Provided { is_partial: true, .. }) => None,
             _ => (is_providers && is_partial(&reply)).then_some(Mishap::Dropped),
         })
+    }
+
+    /// Whether the next `entry` of the second replay was turned down, and might apply without the
+    /// mistakes. After a mistaken removal, a real one is told that there is nobody to remove. Its sender
+    /// takes that for done, and the undo would let that person back in.
+    pub fn is_refused_for_mistakes(&self, entry: &Committed, undo: &Undo) -> bool {
+        let Some(Fate::Declined(_)) = undo.fates.get(&entry.position) else { return false };
+        // A stage cannot be tried without carrying it out.
+        let Some((Attempt::Whole(command), stamp, _)) = Attempt::of(entry) else { return true };
+        let Stamp { unix_ms, lead_ms, .. } = stamp;
+        let at = At { position: entry.position, unix_ms, lead_ms, edition: self.edition() };
+        match Command::decode(&command) {
+            Ok((Command::Write { credential, .. }, rest)) => postcard::from_bytes(rest)
+                .is_ok_and(|it| self.dry_run(unix_ms, credential, &it) == Ok(Outcome::Applied)),
+            Ok((Command::Provision(provision), rest)) => Operation::decode(rest).is_ok_and(|it| {
+                self.judge_provision(at, &provision, &it).outcome() == AuditOutcome::Applied
+            }),
+            Ok((Command::Act(act, ..), _)) if matches!(act.action, Administration::Rights(_)) => {
+                let locked_out =
+                    &|it: &str| self.directory.locks_out(it, |it| self.ledger.locks_out(it));
+                let context = Context { now_ms: unix_ms, locked_out };
+                let allowed = self.admit_appointment(&act);
+                let mut trial = (*self.administrators).clone();
+                trial.apply(at.position, &act, Default::default(), allowed, &|_, _| true, context)
+                    == Ok(Done::Now)
+            }
+            _ => false,
+        }
     }
 
     fn skip_mistake(

@@ -2,15 +2,15 @@
 //!
 //! A certificate's revocation is final, so it is never part of what a restore means to take back. The
 //! restored state gets every one that this machine knows of: from the operator's `crl.pem`, from the
-//! authority's, and from whatever the archive holds beyond the restored position. They go into the state
-//! before any node sees it, so the thief has no moment in which to load it.
+//! authority's, and from whatever the archive holds, even beyond the restored position or in what is
+//! undone. They go into the state before any node sees it, so the thief has no moment in which to load it.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use inforce_link::{CA_FILE, CRL_FILE, CredentialsError, Signers, read_revoked};
-use inforce_node::{Omission, Replay};
+use inforce_node::Replay;
 use inforce_protocol::CertificateId;
 
 use crate::failure::BadInput;
@@ -32,12 +32,12 @@ impl RevocationLists {
         Ok(Signers::trusted_by(tls)?.except(&listed.unwrap_or_default()))
     }
 
-    /// Revokes in `state` what the lists in `tls` and here name, and what the `later` entries revoked.
+    /// Revokes in `state` what the lists in `tls` and here name, and those that are `archived`.
     /// Returns all of those.
     pub(super) fn carry(
         &self,
         tls: &Path,
-        later: Option<&Omission>,
+        archived: impl Iterator<Item = CertificateId>,
         state: &mut Replay,
     ) -> Result<Vec<CertificateId>> {
         // The settings name the authority even while it is locked away, which must not stop a restore.
@@ -47,7 +47,7 @@ impl RevocationLists {
                 ca.display()
             ));
         }
-        let mut revoked = BTreeSet::from_iter(later.iter().flat_map(|it| &it.revoked).copied());
+        let mut revoked = BTreeSet::from_iter(archived);
         for dir in self.ca.as_deref().into_iter().chain([tls]) {
             revoked.extend(read_revoked(&dir.join(CRL_FILE)).context(BadInput)?);
         }

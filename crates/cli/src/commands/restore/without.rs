@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
+use inforce_api::Administration::{RevokeCertificate, RevokeServer};
 use inforce_api::AuditEntry;
 use inforce_log::Backup;
 use inforce_node::{Affected, Original, Replay};
@@ -73,6 +74,12 @@ impl Undone {
             lines.extend(entries.iter().take(SHOWN).map(|it| describe(it, CHANGES_SHOWN)));
             let more = entries.len().saturating_sub(SHOWN);
             lines.extend((more > 0).then(|| format!("and {more} more")));
+        }
+        let mut acts = self.mistakes.iter().flat_map(|it| &it.administration);
+        if acts.any(|it| matches!(it, RevokeCertificate { .. } | RevokeServer { .. })) {
+            lines.push(
+                "A revoked certificate stays revoked all the same: issue a new one.".to_owned(),
+            );
         }
         lines
     }

@@ -64,6 +64,24 @@ async fn no_release_passes_a_revocation_that_a_lost_rename_has_misdirected() {
 }
 
 #[tokio::test]
+async fn no_release_passes_a_revocation_that_may_have_hit_another_holder_of_the_name() {
+    let cluster = Cluster::start(0).await;
+    let ana = cluster.provide_at("Users", json!({"userName": "ana"})).await;
+    let bo = cluster.provide_at("Users", json!({"userName": "bo"})).await;
+    cluster.write(["ana", "bo", "cy"].map(|it| reader(it).grant())).await;
+    cluster.run_all(&["backup monday.backup"]).await;
+    cluster.provide_at(&ana, json!({"userName": "ana.berg"})).await;
+    cluster.provide_at(&bo, json!({"userName": "ana"})).await;
+    cluster.restore_from(0, "").await.succeeded();
+    cluster.wait_for_node(0).await.unwrap();
+
+    // Cy is not the provider's, and a suspension stays with its name.
+    cluster.run_all(&["revoke ana read ward/4", "revoke cy read ward/4", "suspend bo"]).await;
+    cluster.inforce("release").run().await.ended(1, "under the old name too: ana\n");
+    cluster.run_all(&["revoke bo read ward/4", "release --accept-doubts"]).await;
+}
+
+#[tokio::test]
 async fn a_name_that_was_given_up_in_what_is_left_out_is_locked_out_in_any_case() {
     let cluster = Cluster::start(0).await;
     let ana = cluster.provide_at("Users", json!({"userName": "Ana"})).await;

@@ -156,6 +156,81 @@ async fn a_release_waits_for_the_later_requests_that_an_undo_has_dropped_or_misd
 }
 
 #[tokio::test]
+async fn a_release_waits_for_the_requests_that_were_refused_only_for_the_mistakes() {
+    let scene = Scene::new().await;
+    let cluster = &scene.cluster;
+    cluster.appoint("eve", "--read --outside-directory").await;
+    cluster.write([reader("cy").grant()]).await;
+    let delete_ana = async || {
+        let request = cluster.http(0, Method::DELETE, &format!("/scim/v2/{}", scene.ana));
+        request.send().await.unwrap().status().as_u16()
+    };
+    let mut mistakes = vec![scene.write(&[json!(reader("cy").revoke())]).await];
+    cluster.run_all(&["admin dismiss eve"]).await;
+    mistakes.push(cluster.last_request().await);
+    assert_eq!(delete_ana().await, 204);
+    mistakes.push(cluster.last_request().await);
+
+    // All three then really leave, and seem to be out already.
+    let mut refused = Vec::new();
+    for command in ["suspend cy", "admin dismiss eve"] {
+        cluster.inforce(command).run().await.ended(1, "nothing was changed");
+        refused.push(cluster.last_request().await);
+    }
+    assert_eq!(delete_ana().await, 404);
+    refused.push(cluster.last_request().await);
+    for typo in ["suspend cyy", "admin dismiss evee"] {
+        cluster.inforce(typo).run().await.ended(1, "nothing was changed");
+    }
+
+    let mistakes = Vec::from_iter(mistakes.iter().map(Position::to_string)).join(",");
+    let printed = scene.restore(&format!("--replay --without {mistakes}")).await;
+    let release = cluster.inforce("release").run().await;
+    for position in refused {
+        release.ended(1, &format!("at {position} was refused"));
+    }
+    assert_eq!(printed.matches("was refused").count(), 3, "{printed}");
+}
+
+#[tokio::test]
+async fn a_release_waits_for_a_lockout_under_another_spelling_of_an_undone_name() {
+    let scene = Scene::new().await;
+    let cluster = &scene.cluster;
+    cluster.provide_at(&scene.bo, json!({"userName": "Bo.Berg"})).await;
+    let rename = cluster.last_request().await;
+    let lockout = scene.write(&[json!({"op": "suspend", "subject": "bo.berg"})]).await;
+    cluster.inforce("explain Bo.Berg read ward/4").run().await.ended(0, "denied");
+    scene.restore(&format!("--replay --without {rename}")).await;
+    cluster.inforce("release").run().await.ended(1, &format!("at {lockout} and any later"));
+}
+
+#[tokio::test]
+async fn allow_edits_repeats_a_providers_request_after_an_edit() {
+    let scene = Scene::new().await;
+    let cluster = &scene.cluster;
+    let chosen = Timestamp::now();
+    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    scene.write(&["ana", "cy"].map(|it| json!(reader(it).grant()))).await;
+    scene.rename_everybody().await;
+    let before = cluster.export().await;
+    scene.restore(&format!("--replay --until {chosen} --left-out later.jsonl")).await;
+    let restored = cluster.export().await;
+
+    let file = std::fs::read_to_string(cluster.dir().join("later.jsonl")).unwrap();
+    let split = file.replacen('\n', "\n{\"request\":\"end\"}\n", 1);
+    let apply = "apply - --allow-unknown --lift-lockout";
+    cluster.inforce(apply).feed(&split).await.ended(2, "nothing was sent");
+    assert_eq!(cluster.export().await, restored);
+    let applied = cluster.inforce(&format!("{apply} --allow-edits")).feed(&split).await;
+    applied.ended(3, "reached nobody");
+    cluster.run_all(&["release"]).await;
+    assert_eq!(cluster.export().await, before);
+    // The directory has followed the renames.
+    cluster.provide_at(&scene.ana, json!({"userName": "ana.berg", "active": false})).await;
+    cluster.inforce("explain ana.berg read ward/4").run().await.ended(0, "denied");
+}
+
+#[tokio::test]
 async fn a_providers_request_in_a_left_out_file_is_repeated_only_after_all_before_it() {
     let scene = Scene::new().await;
     let cluster = &scene.cluster;
