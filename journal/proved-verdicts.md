@@ -54,6 +54,7 @@ Each earlier round had added a search for the instances at hand, and the next ro
 
 - We first judged a written tuple that the same request had ended again. The oracle's seed 25 showed the false alarm.
 - The oracle excused every unchecked suspension. Once it did not, seed 953 showed that a person's own suspension shared the doubt of her firm's in the same request. We mended that for people alone, and seed 1644 showed the same of a group.
+- We took two exclusions for two relations. An independent tester wrote `but not (blocked but not exempt)` in one, which counted as none, since the walk kept only their parity. The same tester bound a store after the `join`. Both were `verified`, and are mended.
 - We meant to learn of renames from a request's changes. A user who holds nothing of her own is renamed by none, and may still have a session through `user:*`. The directory's difference is used.
 
 ## What is missed

@@ -7,7 +7,7 @@ use super::overlay::Overlay;
 use super::paths::Paths;
 use super::{STEPS, STEPS_PER_CHANGE};
 use crate::reads::from_user;
-use crate::stores::Store;
+use crate::stores::{Store, Stores};
 use crate::{Op, Pin};
 
 /// The relations that lead from a tuple's user to its object.
@@ -60,9 +60,16 @@ impl Pin {
             let Some((copy, model)) = stores.copy_of(store).zip(store.model(None)) else {
                 return false;
             };
-            copy.labels.iter().any(|&it| stores.label_in(store, Id(it)).can_deny)
+            stores.has_blocks(store)
                 && model.plan().lifting().iter().any(|&it| copy.labels.contains(&model.labels[it]))
         })
+    }
+}
+
+impl Stores {
+    /// Whether any kind of tuple can deny in `store`.
+    pub(super) fn has_blocks(&self, store: &Store) -> bool {
+        store.labels.iter().any(|id| self.labels[id].can_deny)
     }
 }
 

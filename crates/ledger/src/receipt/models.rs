@@ -9,12 +9,13 @@ use super::Baseline;
 use crate::Op;
 use crate::stores::{Label, Store, Stores};
 
-/// The store whose blocks `changes` could lift all at once, by a new model or by unbinding.
+/// The store whose blocks `changes` could lift all at once, by a new model or by its binding.
 pub(super) fn remodelled<'a>(stores: &'a Stores, changes: &[Op<'_>]) -> Option<&'a Store> {
     match *changes {
         [
             Op::WriteModel { store, .. }
             | Op::RollBackModel { store, .. }
+            | Op::Bind { store, .. }
             | Op::BindGroups { store, relation: None },
         ] => stores.find(store),
         _ => None,
@@ -79,6 +80,14 @@ impl Baseline {
         let store = remodelled(&self.stores, std::slice::from_ref(op))?;
         let labels = || self.populated(store);
         let model = store.model(None).filter(|_| labels().next().is_some())?;
+        if let Op::Bind { relation, .. } = *op {
+            let bound = format!("group#{relation}@");
+            let plan = model.plan();
+            let lifts = store.binding.is_none()
+                && labels().any(|it| it.can_deny)
+                && plan.lifting().iter().any(|&it| plan.labels[it].name.starts_with(&bound));
+            return lifts.then(|| Finding::bare(0));
+        }
         let conditional = labels().filter(|it| it.has_conditions).map(|it| it.name.as_str());
         let conditional = HashSet::from_iter(conditional);
         let mut in_use = HashSet::from_iter(labels().map(|it| it.name.as_str()));

@@ -13,7 +13,7 @@ pub struct Readers {
     /// If the tuples are links, the definitions that they are followed to. They then decide the
     /// access of others than their own user.
     pub link_targets: BTreeSet<usize>,
-    /// The relations that subtract one which subtracts the tuples.
+    /// The relations that subtract what subtracts the tuples, be that a relation or a part of their own rule.
     pub lifted: BTreeSet<usize>,
 }
 
@@ -37,10 +37,10 @@ impl Plan {
         let mut computed_by = vec![Vec::new(); self.definitions.len()];
         let mut is_followed = vec![false; self.definitions.len()];
         for (place, definition) in self.definitions.iter().enumerate() {
-            for (step, negated) in signed(&definition.steps) {
+            for (step, depth) in nested(&definition.steps) {
                 let References { label: read, target } = references(step);
                 match (read, target) {
-                    (None, Some(target)) => computed_by[target].push((place, negated)),
+                    (None, Some(target)) => computed_by[target].push((place, depth)),
                     (Some(_), Some(target)) => is_followed[target] = true,
                     (_, None) => {}
                 }
@@ -50,7 +50,8 @@ impl Plan {
                 if via.is_none() && matches!(step, Step::From { .. }) {
                     readers.link_targets.extend(target);
                 } else if via.is_none() || via == target {
-                    unvisited.push((place, negated));
+                    readers.lifted.extend((depth >= 2).then_some(place));
+                    unvisited.push((place, depth % 2 == 1));
                 }
             }
         }
@@ -58,10 +59,9 @@ impl Plan {
             let is_followed = is_followed[definition];
             if readers.relations.insert(Reader { definition, subtracts, is_followed }) {
                 let computed = computed_by[definition].iter();
-                readers
-                    .lifted
-                    .extend(computed.clone().filter(|it| subtracts && it.1).map(|it| it.0));
-                unvisited.extend(computed.map(|&(by, negated)| (by, subtracts != negated)));
+                let lifted = computed.clone().filter(|it| i32::from(subtracts) + it.1 >= 2);
+                readers.lifted.extend(lifted.map(|it| it.0));
+                unvisited.extend(computed.map(|&(by, depth)| (by, subtracts != (depth % 2 == 1))));
             }
         }
         readers
@@ -84,7 +84,8 @@ impl Plan {
         let mut read_by = vec![Vec::new(); self.definitions.len()];
         let mut unvisited = Vec::new();
         for (place, definition) in self.definitions.iter().enumerate() {
-            for (step, negated) in signed(&definition.steps) {
+            for (step, depth) in nested(&definition.steps) {
+                let negated = depth % 2 == 1;
                 let References { label: read, target } = references(step);
                 target.inspect(|&target| read_by[target].push((place, negated)));
                 unvisited.extend((read == Some(label)).then_some((place, negated)));
@@ -109,9 +110,9 @@ impl Plan {
             if !seen.insert((place, above)) {
                 continue;
             }
-            for (step, negated) in signed(&self.definitions[place].steps) {
+            for (step, depth) in nested(&self.definitions[place].steps) {
                 let References { label, target } = references(step);
-                let exclusions = (above + u8::from(negated)).min(2);
+                let exclusions = (above + depth).min(2);
                 labels.extend(label.filter(|_| exclusions == 2));
                 unvisited.extend(target.map(|it| (it, exclusions)));
             }
@@ -131,16 +132,17 @@ impl Plan {
     }
 }
 
-/// Each step, and whether it is under an odd number of exclusions.
-fn signed(steps: &[Step]) -> impl Iterator<Item = (Step, bool)> {
-    let mut flips = vec![false; steps.len() + 1];
-    let mut negated = false;
+/// Each step, and how many exclusions it is under.
+fn nested(steps: &[Step]) -> impl Iterator<Item = (Step, i32)> {
+    let mut changes = vec![0; steps.len() + 1];
+    let mut depth = 0;
     steps.iter().enumerate().map(move |(nth, &step)| {
         if let Step::But { end } = step {
             let subtracted = steps[nth + 1].end().unwrap_or(nth as u32 + 2);
-            [subtracted, end].into_iter().for_each(|at| flips[at as usize] ^= true);
+            changes[subtracted as usize] += 1;
+            changes[end as usize] -= 1;
         }
-        negated ^= flips[nth];
-        (step, negated)
+        depth += changes[nth];
+        (step, depth)
     })
 }

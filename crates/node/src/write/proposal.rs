@@ -52,7 +52,7 @@ pub(crate) struct Proposal {
     lock_out: Option<Arc<Self>>,
     /// Whether it could be a removal or a lock-out, which only a receipt can verify.
     pub(crate) needs_receipt: bool,
-    /// Whether it has a `join`, which under some models can lift a block.
+    /// Whether it has a `join` or a binding, which under some models can lift a block.
     pub(crate) has_joins: bool,
     /// Whether its sender means to lift blocks and lock-outs.
     pub(crate) lets_in: bool,
@@ -100,7 +100,8 @@ impl Proposal {
         let changes = || request.changes.iter();
         let unix_ms = writer.peers.wall_clock.unix_ms();
         let needs_receipt = changes().any(|it| Op::from(it).needs_receipt(unix_ms));
-        let has_joins = changes().any(|it| matches!(it, Change::Join { .. }));
+        let has_joins =
+            changes().any(|it| matches!(it, Change::Join { .. } | Change::BindGroups { .. }));
         let locks_out = |it: &_| matches!(it, Change::Suspend { .. } | Change::RevokeAll { .. });
         let urgency = if !changes().all(Change::is_protective) {
             Lane::Ordinary

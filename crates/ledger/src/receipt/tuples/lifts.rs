@@ -53,14 +53,14 @@ impl<'a> Judge<'a> {
         let mut unproved = Vec::new();
         for &Claim { change, intent, .. } in claims {
             let Intent::Tuple { tuple, is_written: true } = intent else { continue };
-            if !self.state.stores.can_deny(tuple)
+            let venues =
+                venues.entry(tuple.to).or_insert_with(|| self.venues(tuple.to, &mut known));
+            if venues.as_ref().is_ok_and(Vec::is_empty)
                 || !self.state.contains(tuple)
                 || self.receipt.unchanged.binary_search(&change).is_ok()
             {
                 continue;
             }
-            let venues =
-                venues.entry(tuple.to).or_insert_with(|| self.venues(tuple.to, &mut known));
             let mut is_proved =
                 |it: &Rc<Venue<'_>>| self.lifted(it, tuple).is_ok_and(|it| it.is_empty());
             if !venues.as_ref().is_ok_and(|all| all.iter().all(&mut is_proved)) {
@@ -83,9 +83,14 @@ impl<'a> Judge<'a> {
     ) -> Result<Vec<Rc<Venue<'a>>>, Unchecked> {
         let stores = self.state.stores;
         let mut venues = Vec::new();
-        for store in stores.readers(label).filter(|it| stores.label_in(it, label).can_deny) {
+        for store in stores.readers(label) {
             let Some(model) = store.model(None) else { continue };
             if !known.contains_key(&model.nth) {
+                // An exemption cannot deny, but its store has something that can.
+                self.state.glance(store.labels.len() / 8);
+                if !self.state.is_exhausted() && !stores.has_blocks(store) {
+                    continue;
+                }
                 self.state.glance(model.json().len());
                 unchecked_if(self.state.is_exhausted())?;
             }
@@ -169,7 +174,7 @@ impl<'a> Judge<'a> {
                 let leads_on = |label: &Id| match subtracts {
                     true => {
                         let marks = state.stores.label_in(store, *label);
-                        marks.can_deny && marks.store == store.id
+                        lifting.contains(label) || (marks.can_deny && marks.store == store.id)
                     }
                     false => lifting.contains(label),
                 };

@@ -192,3 +192,41 @@ fn a_suspension_shares_the_doubt_of_an_earlier_one_only_if_that_lies_under_it() 
         ["firm", "cy", "days", "nights"].map(|it| json!({"op": "suspend", "subject": it}));
     assert_eq!(node.receipt(suspensions.into()).unverified, [0, 3]);
 }
+
+/// Its readers are `treats but not (blocked but not exempt)`, and Ana is blocked.
+fn clinic_with_exemptions() -> Node {
+    let more = ["group#member: [user,group#member]", "chart#exempt: [user,group#member]"];
+    let mut model = Model::parse(&[&CLINIC[..], &more].concat()).json();
+    let named = |relation| json!({"computedUserset": {"relation": relation}});
+    let but = |base, subtract| json!({"difference": {"base": base, "subtract": subtract}});
+    let types = model["type_definitions"].as_array_mut().unwrap();
+    let chart = types.iter_mut().find(|it| it["type"] == "chart").unwrap();
+    chart["relations"]["reader"] = but(named("treats"), but(named("blocked"), named("exempt")));
+    let mut node = Node::new();
+    node.model(&model).unwrap();
+    let tuples =
+        ["user:ana treats chart:1", "user:ana blocked chart:1", "group:er#member exempt chart:1"];
+    node.write(tuples).unwrap();
+    node
+}
+
+#[test]
+fn an_exemption_lifts_a_block_by_a_tuple_a_join_or_a_binding() {
+    let bind = json!({"op": "bind_groups", "store": "s", "relation": "member"});
+    let join = |group| json!({"op": "join", "subject": "ana", "group": group});
+    for (first, then, lifts) in [
+        (&bind, change("write_tuple", "user:ana exempt chart:1"), true),
+        (&bind, join("group/er"), true),
+        (&bind, join("group/night"), false),
+        (&join("group/er"), bind.clone(), true),
+    ] {
+        let mut node = clinic_with_exemptions();
+        node.send(json!([first])).unwrap();
+        node.settle();
+        let receipt = node.receipt(json!([then]));
+        node.settle();
+        assert_eq!(node.check("user:ana reader chart:1"), Ok(lifts), "{then}");
+        assert_eq!(receipt.waivable == [0], lifts, "{then}");
+        assert!(node.ledger.pin().joins_may_lift_blocks());
+    }
+}
