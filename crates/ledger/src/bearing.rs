@@ -75,6 +75,17 @@ impl<'a> Op<'a> {
         }
     }
 
+    /// The removal that it acts as, if it is a grant or a tuple whose time has passed at `unix_ms`.
+    pub(crate) fn as_removal(&self, unix_ms: u64) -> Option<Self> {
+        match (self, self.bearing(unix_ms)) {
+            (&Op::Grant { grant, .. }, Bearing::Takes(_)) => Some(Op::Revoke { grant }),
+            (&Op::WriteTuple { tuple, tombstone: false, .. }, Bearing::Takes(_)) => {
+                Some(Op::DeleteTuple { tuple, strict: false })
+            }
+            _ => None,
+        }
+    }
+
     /// Whether only a receipt can verify it at `unix_ms`. Any tuple may be a block. A `join` needs one
     /// too, while [the models](crate::Pin::joins_may_lift_blocks) let it lift a block.
     pub fn needs_receipt(&self, unix_ms: u64) -> bool {

@@ -23,6 +23,13 @@ impl Scene<'_> {
             Change::DeleteTuple(store, tuple)
             | Change::WriteTuple(NewTuple { store, tuple, .. }) => (Some(store), Some(tuple)),
             Change::Join(link) | Change::Leave(link) => (None, bound_tuple(link)),
+            // A binding brings in every membership at once.
+            Change::BindGroups { store, is_bound: true } => {
+                let old = &self.before.world.stores[&store];
+                return !old.is_bound
+                    && old.models.last().is_some_and(Model::subtracts_twice)
+                    && old.tuples.keys().any(|&it| old.can_deny(it));
+            }
             _ => return false,
         };
         let Some(tuple) = tuple else { return false };

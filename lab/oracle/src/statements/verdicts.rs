@@ -138,6 +138,21 @@ impl Scene<'_> {
         Ok(())
     }
 
+    /// A grant or a tuple whose time has passed acts as its removal.
+    fn as_removal(&self, change: &Change) -> Change {
+        let now_ms = self.after.world.now_ms;
+        let has_passed = |end: Option<u64>| end.is_some_and(|end| end <= now_ms);
+        match *change {
+            Change::Grant(grant, lifetime) if has_passed(lifetime.end(now_ms)) => {
+                Change::Revoke(grant)
+            }
+            Change::WriteTuple(new) if has_passed(new.lifetime.end(now_ms)) => {
+                Change::DeleteTuple(new.store, new.tuple)
+            }
+            _ => change.clone(),
+        }
+    }
+
     /// Whether something true of this world justifies that the `nth` change is `unverified`.
     fn has_cause(&self, changes: &[Change], nth: u32, receipt: &Receipt) -> bool {
         let change = &changes[nth as usize];
@@ -149,7 +164,7 @@ impl Scene<'_> {
             _ => self.frees(changes, nth) || self.may_lift(change),
         }) || receipt.missed.iter().any(|it| it.change == nth)
             || (receipt.reached_nobody.contains(&nth)
-                && self.may_name_nobody(change, receipt.unchanged.contains(&nth)))
+                && self.may_name_nobody(&self.as_removal(change), receipt.unchanged.contains(&nth)))
             || receipt.unseen.iter().any(|it| it.change == nth && self.may_pin_access(change, it))
             || (receipt.unchecked.contains(&nth) && self.cannot_be_checked(change))
     }

@@ -230,3 +230,18 @@ fn an_exemption_lifts_a_block_by_a_tuple_a_join_or_a_binding() {
         assert!(node.ledger.pin().joins_may_lift_blocks());
     }
 }
+
+#[test]
+fn a_grant_or_a_tuple_whose_time_has_passed_needs_known_names_as_a_removal_does() {
+    let grant = |it| json!({"op": "grant", "subject": it, "action": "read", "resource": "x"});
+    let tuple = |it| change("write_tuple", &format!("user:{it} treats chart:1"));
+    for (name, expected) in [("ana", Verified), ("anna", Unverified)] {
+        for mut ended in [grant(name), tuple(name)] {
+            let mut node = clinic(&["user:ana treats chart:1"]);
+            node.send(json!([grant("ana")])).unwrap();
+            node.now_ms = 2_000;
+            ended["expires_at"] = json!(time(1_000));
+            assert_eq!(node.receipt(json!([ended])).verdict(), expected, "{ended}");
+        }
+    }
+}
