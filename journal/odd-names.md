@@ -24,6 +24,7 @@ We ran it first on the code in which the two known bugs were mended.
 | A member called `gus#1` was in no list, and not in `left_out` | about 1 history in 3 | A list dropped each candidate whose text parsed as something else. It now names that check in `left_out`. |
 | `suspend urn:fay` was `verified`, and a grant to `user:urn:fay` stayed | once in about 300 histories | Receipts use the same pairs as lists now, from one function, `counterparts`. |
 | `user:*` covered `ana`, who was blocked through the member `user:ana`, which had a way past the block | 2 of about 450 histories | The search for a denied spelling drops the type first. |
+| Offboarding a guest by her typed name was `verified`, and `user:*` still let her in | 1 of about 1,200 histories | That name covers no plain one, so nothing asked about wildcards. It now does. |
 | Deleting a block was `verified`, and let in other spellings of the same person | about 1 history in 11 | The rule for verdicts covers it. |
 
 Two failures were the test's own. A rename moves what another spelling held to the new name's folded spelling, which the test did not ask about. And a block on an empty group is `verified` although the userset's own check is allowed: verdicts speak of people.

@@ -5,12 +5,13 @@
 //! The same goes for every spelling of a provider's user.
 
 use inforce_index::{Edge, Id, Relation, Space};
-use inforce_model::{counterparts, known_spellings};
+use inforce_model::{Object, WILDCARD, counterparts, known_spellings};
 
 use super::claims::Intent;
 use super::overlay::Overlay;
 use super::people::loser;
 use crate::Op;
+use crate::case::people::is_person;
 use crate::suspensions::{also_covered, covered};
 
 /// The other cases of one person's name under which a removal is followed. Beyond those it is unchecked.
@@ -50,11 +51,14 @@ pub(super) fn respelled(state: &Overlay<'_>, op: &Op<'_>) -> Vec<Intent> {
         Op::RevokeAll { subject } => {
             let mut intents = Vec::from_iter(uncovered(subject).map(Intent::HoldsNothing));
             intents.extend(cases.into_iter().map(Intent::HoldsNothing));
+            intents.extend(past_wildcards(state, subject));
             intents
         }
         Op::Suspend { subject } => {
             let intents = |it| [Intent::HoldsNothing(it), Intent::AdmitsNobody(it)];
-            uncovered(subject).flat_map(intents).collect()
+            // A suspension reaches every spelling of a person.
+            let open = past_wildcards(state, subject).filter(|_| !is_person(state.before, subject));
+            uncovered(subject).flat_map(intents).chain(open).collect()
         }
         Op::DeleteTuple { tuple, .. } if !cases.is_empty() => {
             let home = state.stores.home(state.before, tuple);
@@ -67,6 +71,16 @@ pub(super) fn respelled(state: &Overlay<'_>, op: &Op<'_>) -> Vec<Intent> {
         }
         _ => Vec::new(),
     }
+}
+
+/// A lock-out of a typed name that no tuple can spell, such as a guest's, does not cover the user
+/// whom checks know by it. So a wildcard may still let her in.
+fn past_wildcards(state: &Overlay<'_>, name: &str) -> Option<Intent> {
+    let id =
+        name.strip_prefix("user:").filter(|&id| id != WILDCARD && also_covered(name).is_none())?;
+    state.known(Space::Subject, WILDCARD)?;
+    let user = state.known(Space::Subject, &Object { kind: "user", id }.subject());
+    Some(user.map_or(Intent::Unknowable, Intent::NoWildcard))
 }
 
 /// Some other spellings of the person `name`, but for the one that only adds or drops the type.

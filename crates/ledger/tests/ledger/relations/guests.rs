@@ -142,3 +142,14 @@ fn a_lists_wildcard_does_not_stand_for_somebody_whose_typed_name_is_blocked() {
     let ids = lister.users(UserKind { kind: "user", relation: None }, "reader", "chart:1").unwrap();
     assert_eq!(ids.excluded_in_any_case, ["ana"]);
 }
+
+#[test]
+fn a_lock_out_of_a_guests_typed_name_answers_for_a_wildcard() {
+    let typed = format!("user:{}", NAMES[1]);
+    for op in ["revoke_all", "suspend"] {
+        let mut node = clinic("ana", &["user:* treats chart:1"]);
+        node.send(json!([plain("grant", &typed, "read", "rota")])).unwrap();
+        let receipt = node.receipt(json!([{"op": op, "subject": typed}]));
+        assert_eq!(receipt.verdict(), Unverified, "{op}");
+    }
+}
