@@ -12,6 +12,6 @@ On real processes it showed for 4 changes of binding out of 4, and each ended th
 After `Compacted` it still asks no node. The relay's window may have overflowed, and each server would then fetch the whole burst over the site's line.
 
 **Test.** The cluster's `a_relay_says_that_it_has_skipped_the_log_from_before_its_own_scope`, and the protocol's `a_cache_takes_from_a_node_the_log_that_only_its_sites_relays_have_skipped`.
-On real processes a session outlived 12 of 12 changes to its relays' scope, and 7 of 12 without the fix, where the server may turn to a node first by chance. So that scene is no test.
+On real processes a session outlived 12 of 12 changes to its relays' scope, and 7 of 12 without the fix, where the server may turn to a node first by chance. So that scene is no test, and none keeps a real session through such a reload. The session survives only if the server already has a link to a node, and is current again within a second. A test can force neither on a crowded machine.
 
 **Cost.** A new message on the link from a relay to its caches. Each such server follows a node for a moment.

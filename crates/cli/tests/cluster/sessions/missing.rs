@@ -1,12 +1,13 @@
 //! L8: a server that falls silent with a session open stays on record, until it reports or is struck off.
 
-use inforce_faults::Flow;
+use inforce_faults::{Flow, Wipe};
 use inforce_local::Process;
 use inforce_protocol::{HOLDS_END_WITHIN, Version};
 use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::{await_metric, await_standing, change, cluster, counts, hold, run, start_agent, write};
+use crate::backups::{CONFIRMED, restore};
 use crate::harness::{Cluster, eventually, reply};
 
 /// Waits until every node lists just these `servers`.
@@ -19,6 +20,18 @@ async fn await_missing(cluster: &Cluster, servers: &[&str]) {
         })
         .await;
     }
+}
+
+/// Nodes that have just started are unsure, and count a server as unheard for that reason.
+async fn await_sure_nodes(cluster: &Cluster) {
+    let mut ids = (0..).map(|id: u32| id.to_string());
+    eventually("a grant has a clean receipt", async || {
+        let request = json!({"id": ids.next(), "changes": [change("grant", "cy")]});
+        let sent = cluster.http(0, Method::POST, "/v1/changes").json(&request).send().await;
+        let Ok(sent) = sent else { return false };
+        sent.json::<Value>().await.unwrap()["holds"] == counts(0, 0)
+    })
+    .await;
 }
 
 fn one_missing() -> Value {
@@ -41,15 +54,7 @@ async fn a_server_that_stays_cut_off_is_missing_across_restarts_until_it_reports
     members().for_each(|it| it.kill());
     members().for_each(|it| it.start().unwrap());
     stuck.revoked().await;
-    // Until then the nodes are unsure, and count a server as unheard for that reason.
-    let mut ids = (0..).map(|id: u32| id.to_string());
-    eventually("a grant has a clean receipt", async || {
-        let request = json!({"id": ids.next(), "changes": [change("grant", "cy")]});
-        let sent = cluster.http(0, Method::POST, "/v1/changes").json(&request).send().await;
-        let Ok(sent) = sent else { return false };
-        sent.json::<Value>().await.unwrap()["holds"] == counts(0, 0)
-    })
-    .await;
+    await_sure_nodes(&cluster).await;
 
     let receipt = write(&cluster, 0, "fired", change("revoke", "ana")).await;
     assert_eq!(receipt["verdict"], "unverified", "no receipt counts the session: {receipt}");
@@ -121,9 +126,11 @@ async fn an_agent_that_has_stopped_is_unheard_only_if_it_left_a_session_open() {
     tokio::join!(stop(1), obedient.obey());
     assert_eq!(session(2).await.end().await, 204);
     stop(2).await;
-    let receipt = write(&cluster, 0, "first", change("revoke", "bo")).await;
+    let receipt = write(&cluster, 0, "first", change("revoke", "ana")).await;
     assert_eq!(receipt["holds"], counts(0, 0));
+    assert_eq!(receipt["verdict"], "verified", "{receipt}");
 
+    run(&cluster, &["grant ana read ward/4"]).await;
     let _stuck = session(3).await;
     stop(3).await;
     let receipt = write(&cluster, 0, "second", change("revoke", "ana")).await;
@@ -162,4 +169,56 @@ async fn holds_need_no_record_until_the_cluster_has_the_version_for_it() {
         !missing.is_empty()
     })
     .await;
+}
+
+async fn one_node_and_server() -> Cluster {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 1;
+    })
+    .await;
+    run(&cluster, &["grant ana read ward/4"]).await;
+    cluster
+}
+
+/// The node loses its disk, and the backup `monday` takes its place.
+async fn lose_and_restore(cluster: &Cluster) {
+    let node = &cluster.nodes()[0];
+    node.kill();
+    node.wipe().and_then(|()| node.start()).unwrap();
+    restore(cluster, 0..1, &format!("monday {CONFIRMED}")).run().await.succeeded();
+    run(cluster, &["release"]).await;
+    await_sure_nodes(cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "verified beside an open session")]
+async fn known_issue_a_restore_forgets_a_silent_server_whose_session_began_after_the_backup() {
+    let cluster = one_node_and_server().await;
+    run(&cluster, &["backup monday"]).await;
+    let _stuck = hold(&cluster, 0, "ana read ward/4").await;
+    cluster.server(0).freeze();
+    await_missing(&cluster, &["server-1"]).await;
+    lose_and_restore(&cluster).await;
+    let receipt = write(&cluster, 0, "fired", change("revoke", "ana")).await;
+    assert_ne!(receipt["verdict"], "verified", "verified beside an open session: {receipt}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a healthy server is missing")]
+async fn known_issue_a_restore_misses_a_healthy_server_that_has_restarted_since_the_backup() {
+    let cluster = one_node_and_server().await;
+    let session = hold(&cluster, 0, "ana read ward/4").await;
+    run(&cluster, &["backup monday"]).await;
+    assert_eq!(session.end().await, 204);
+    cluster.server(0).stop().await;
+    start_agent(&cluster).await;
+    // An agent takes no hold until the last one is off the record.
+    assert_eq!(hold(&cluster, 0, "ana read ward/4").await.end().await, 204);
+    await_missing(&cluster, &[]).await;
+    lose_and_restore(&cluster).await;
+    // The new agent has now reported to the restored node.
+    assert_eq!(hold(&cluster, 0, "ana read ward/4").await.end().await, 204);
+    let missing = cluster.client.status().await.unwrap().missing_servers;
+    assert!(missing.is_empty(), "a healthy server is missing: {missing:?}");
 }
