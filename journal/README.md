@@ -53,6 +53,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Choosing a feeder](choosing-a-feeder.md) | Each node says whether it is slower than its peers, and caches avoid one that is. | partly replaced by [the lease tree](lease-tree.md) |
 | [Waiting and neighbours](waiting-and-neighbours.md) | A check waits briefly for a lapsed lease, and can ask another server. | stands |
 | [Paused servers](paused-servers.md) | A guest also reads its host's clock, or else each check waits for a round trip. | stands |
+| [A worker that asks the nodes for itself](asking-the-nodes.md) | A model says what a check's own proof must be, and that a node must rule out a revert before it replies. | checked, and not built |
 | [Shared or private caches](shared-or-private.md) | One cache for each server is the default. | stands |
 | [Sharing snapshots](sharing-snapshots.md) | Servers that load together pass the snapshot down a tree. | stands |
 | [The cost of a turn](cost-of-a-turn.md) | One thread takes a cache's whole turn, in three system calls. | stands |
@@ -112,6 +113,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Judging a model before it is written](model-diff.md) | A node lays the proposed model over a pin, and samples beyond a count of work. | stands |
 | [Scopes](scopes.md) | A server may hold only some stores. Nodes cut each entry into parts, and relays select them. | stands |
 | [Filters and links](filters.md) | A server plans a condition for the application's own query, and a check brings the links that live in its rows. | stands |
+| [One row for a filter](filters-one-row.md) | A filter's columns must be those of one row of the query, or it is an error. | stands |
 | [Holds in the SDKs](holds-in-the-sdks.md) | Each language has its own small client, and only the application's code confirms that a session has closed. | stands |
 | [One name](names.md) | A lock-out of `user:ana` also covers `ana`, and an ambiguous store name is an error. | stands |
 | [Reading files](reading-files.md) | Text is decoded in one way, CSV that needs a guess is refused, and an export marks its end. | stands |
@@ -125,9 +127,11 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The HTTP API](http-front.md) | Clients use HTTP/2, and rights are judged in the log. | stands |
 | [Retry budgets](retry-budgets.md) | A client limits its writes in flight and its retries, so that it does not add to an overload. | stands |
 | [Holds](holds.md) | Each cache's tally of the sessions that a write closed travels ahead of its report, and only that write waits. | stands |
+| [Servers that fall silent with a session open](missing-servers.md) | The log records each agent before its first hold, and keeps it until it reports or is struck off. | stands |
 | [Receipts](receipts.md) | Every node works out each write's receipt from the state before the write. | partly replaced by [verdicts](verdicts.md) |
 | [Verdicts](verdicts.md) | A change counts as unchecked until a search has proved its effect. | stands |
-| [True verdicts](true-verdicts.md) | `verified` means that a removal hit, left nothing and let nobody in. | stands |
+| [True verdicts](true-verdicts.md) | `verified` means that a removal hit, left nothing and let nobody in. | partly replaced by [proved verdicts](proved-verdicts.md) |
+| [Proved verdicts](proved-verdicts.md) | `verified` needs a proof, and a search may only lower it. | stands |
 | [Safeguards](safeguards.md) | A request can ask to be refused if it would lift a lock-out, or names nobody. | stands |
 | [Administrators](administrators.md) | A lock-out ends an administrator's rights, and the tokens that they issued. | stands |
 | [Breaking the glass](break-glass.md) | The right to emergency access is an ordinary grant, and each use expires and is reviewed. | stands |
@@ -141,7 +145,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The console](console.md) | The console shows a write's own stages, and says "done" only when the write is in force. | stands |
 | [One person, several spellings](people.md) | Whatever denies one spelling of a provider's user denies all. | stands |
 | [Starved requests](starved-requests.md) | A large request is one entry once 10 of its plans are spoilt. | stands |
-| [Undoing a mistake, with a provider](undoing.md) | The directory follows the lines that root repeats. | stands |
+| [Undoing a mistake, with a provider](undoing.md) | The directory follows the lines that root repeats. | partly replaced by [an undo is a skip](an-undo-is-a-skip.md) |
+| [An undo is a skip](an-undo-is-a-skip.md) | The archive is replayed twice, the second time without the mistake. The release reads in the trail what was left out. | stands |
 | [One link to a node for every cache of a site](lifelines.md) | A cache asks that node once its site's next lease is overdue. | stands |
 
 ## Security
@@ -167,6 +172,9 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Packages](packages.md) | The program is one static binary, and the tests install nothing. | stands |
 | [Operating](operating.md) | Tests run the deployment files and the runbook against the real program. | stands |
 | [Silent failures](silent-failures.md) | Whatever can stop unnoticed has a metric and an alert. | stands |
+| [Upgrading a running fleet](rolling-upgrades.md) | The edition follows the cluster version, older servers stay admitted, and CI upgrades a real fleet of the last release. | stands |
+| [The guard](guard.md) | A proxy checks each piece after reading it, and holds only long exchanges. | stands |
+| [Following PostgreSQL](following-postgresql.md) | `sync` begins as a comparison that writes nothing. | stands |
 
 ## Testing and measuring
 
@@ -183,6 +191,9 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The baseline](baseline.md) | Later versions are measured against the first one that worked. | stands |
 | [One build](one-build.md) | All tests share one build of the dependencies. | stands |
 | [Pooling the tests](pooling-tests.md) | Builds and tests are jobs of one schedule, on separate cores, with committed seeds. | stands |
+| [Testing one area](testing-one-area.md) | An area runs its own slow tests, checkouts divide the cores, and a test runs twice only if that can differ. | stands |
+| [Odd names](odd-names.md) | One random test holds lists and verdicts to plain checks, over guests, capitals and old names. | stands |
+| [Making overload visible](making-overload-visible.md) | The simulation's relays have finite CPU time, and the benchmark has stalls, lost cores and impatient clients. | stands |
 
 ## Studies and reviews that other pages cite
 
@@ -210,6 +221,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Release 0.2 on separate machines](runs/release-0.2.md) | 60 million grants, 10,000 servers, faults and the default clock |
 | [Release 0.2 on one machine](runs/release-0.2-one-machine.md) | each benchmark in turns with 0.1 |
 | [Figures of earlier builds](runs/earlier-figures.md) | what the performance page said before 0.2 |
+| [Release 0.3 against the next targets](baseline-0.3.md) | checks without a clock, waits under stalls and overload, writes and storage |
 | [The upgrade from 0.1](runs/upgrade-from-0.1.md) | both real binaries under systemd, the mistakes, and 0.1's documents against 0.2 |
 | [A first reading](runs/first-reading.md) | the packages, the example and a cluster with two sites, from the manual alone |
 | [Runs of the fault tests](runs/fault-test-runs.md) | every recorded run of the fault tests and of the simulation, and why some failed |

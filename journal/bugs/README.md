@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 15 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 444 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 9 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 475 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
 
@@ -74,6 +74,9 @@ An acknowledged change, or its audit trail, was lost.
 | [After an excuse, one slow clock dated entries in the past](slow_clock_misdates_after_an_excuse.md) | mended |
 | [After a restore from a machine with a slow clock, a trim deleted entries within their retention](slow_restore_trims_young_trail.md) | mended |
 | [A backup that was stopped left the audit trail unsaved until the next one](stopped_backup_never_gets_its_segments.md) | mended |
+| [A release let a dismissed administrator or a renamed leaver back in](release_lets_somebody_back_in.md) | mended |
+| [After a skip, a provider's large request applied although its commit had refused it](skip_applies_a_providers_refused_commit.md) | mended |
+| [A snapshot that could not be decoded replaced a follower's good one](snapshot_is_published_before_it_is_read.md) | mended |
 
 ## Stale answers
 
@@ -126,6 +129,10 @@ A check allowed what had been revoked, had expired, or was never so.
 | [A staged request stored a grant that had expired before its commit](staged_grant_outlives_its_commit.md) | mended |
 | [A server that was away during a restore answered from the old nodes](stalled_server_misses_restore.md) | mended |
 | [Unbinding or deleting a bound store does not wait for a scoped server's sessions](unbinding_outruns_scoped_holds.md) | mended |
+| [A hold outlived a revocation that a restarted node had joined with the next grant](hold_outlives_a_revocation.md) | mended |
+| [A killed `inforce hold` left its command running](killed_hold_leaves_command.md) | mended |
+| [A server missed a revert that moved its clock forward](revert_that_moves_the_clock_is_missed.md) | mended |
+| [A session worked on after a verified receipt](session_works_on_after_its_receipt.md) | mended |
 
 ## Security
 
@@ -175,6 +182,8 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [An enrolment token ends when its issuer's expired token is replaced](enrolment_token_ends_with_an_expired_credential.md) | mended |
 | [An AuthZEN batch took 64 MB of an agent for a request of 80 KB](authzen_batch_multiplies_its_context.md) | mended |
 | [A logout token or a refresh token signed an administrator in](token_of_another_kind_signs_in.md) | mended |
+| [A token that was bound to a key, or signed with a key for encryption, signed an administrator in](bound_token_and_encryption_key_sign_in.md) | mended |
+| [The audit trail did not show an excuse](excuse_is_not_in_the_trail.md) | mended |
 
 ## Wrong answers
 
@@ -305,10 +314,10 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A change of binding ends every session on a scoped server](reload_ends_every_hold.md) | **open** |
 | [Renaming a patient lifted the blocks that she had put on others](rename_lifts_a_patients_blocks.md) | mended |
 | [Agents could not renew their certificates once their seeds had been replaced](renewal_dials_replaced_nodes.md) | mended |
-| [A revoked certificate works at a member that has not heard of the revocation](revocation_is_unheard.md) | **open** |
+| [A revoked certificate worked at a member that had not heard, and the command reported success](revocation_is_unheard.md) | mended |
 | [A model's rollback waited for large requests of plain grants](rollback_waits_for_unrelated_stages.md) | **open** |
 | [After a skip, a renamed user was no person](skip_forgets_a_person.md) | mended |
-| [A skip moved a request to its retry](skip_moves_a_request_to_its_retry.md) | **open** |
+| [A skip moved a request to its retry](skip_moves_a_request_to_its_retry.md) | mended |
 | [A stale fact makes a renamed user's old name somebody's again](stale_fact_revives_an_old_name.md) | mended |
 | [After an undo, the provider could not lock out a user whom it had renamed and renamed back](undo_forgets_a_user_renamed_back.md) | mended |
 | [After an undo, the provider cannot read a new user whom no fact mentions](undo_hides_an_unmentioned_user.md) | mended |
@@ -323,7 +332,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [Go altered a context, Node dropped an option, and the console hid a character](clients_alter_or_drop_input.md) | mended |
 | [The console's CSV named no store for an effect, and hid that some were left out](console_csv_drops_the_store.md) | mended |
 | [The console found nobody to suspend among a provider's users](console_finds_nobody_to_suspend.md) | mended |
-| [A stuck session on a server that stays cut off is in no receipt](cut_off_session_gets_a_clean_receipt.md) | **open** |
+| [A stuck session on a server that stays cut off is in no receipt](cut_off_session_gets_a_clean_receipt.md) | mended |
 | [Django listed a blocked row if a field with several values was not declared `many`](django_join_lists_blocked_row.md) | mended |
 | [After a minority's clocks were fast, `audit explain` denied access that somebody had](explanation_goes_by_a_fast_clock.md) | mended |
 | [`audit verify` failed at a node that had been away](fetching_passes_for_tampering.md) | mended |
@@ -339,15 +348,26 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [Importing one store's export gave people unrelated grants](store_import_gives_plain_grants.md) | mended |
 | [After an undo, the directory had a user under another name than her access](undo_gives_a_name_that_was_not_repeated.md) | mended |
 | [Behind the example for nginx, an unknown relation got a 503](unknown_relation_looks_like_a_refusal.md) | mended |
-| [A write miscounts the caches while a relay fails](write_miscounts_caches.md) | **open** |
+| [A write miscounts the caches while a relay fails](write_miscounts_caches.md) | mended |
 | [Writes that lifted a block, or failed to make one, were verified](written_tuple_lifts_a_block.md) | mended |
 | [After damage to a rename's record, later revocations missed the user, and were not listed](damage_misdirects_later_revocations.md) | mended |
 | [After a fork, a Python application's revoked session stayed open under a clean receipt](forked_python_loses_a_hold.md) | mended |
-| [Receipts and lists pass over a guest whose name has a `#`](guest_is_passed_over.md) | **open** |
+| [Receipts and lists pass over a guest whose name has a `#`](guest_is_passed_over.md) | mended |
 | [A list showed every chart if the subquery of a `many` column was tied to no row](many_values_are_tied_to_no_row.md) | mended |
-| [An undo kept the mistake for somebody whom the provider had since renamed](undo_keeps_the_mistake_after_a_rename.md) | **open** |
+| [An undo kept the mistake for somebody whom the provider had since renamed](undo_keeps_the_mistake_after_a_rename.md) | mended |
 | [`restore --until` took a backup that had the mistake](until_takes_a_backup_that_has_the_mistake.md) | mended |
-| [ListUsers' `user:*` covers a spelling that checks deny](wildcard_list_covers_a_blocked_spelling.md) | **open** |
+| [ListUsers' `user:*` covers a spelling that checks deny](wildcard_list_covers_a_blocked_spelling.md) | mended |
+| [Removals from a user who was deactivated by hand were `unverified`](deactivation_by_hand_spoils_removals.md) | mended |
+| [A suspension was verified while a delegate still read through her](delegate_outlasts_a_suspension.md) | mended |
+| [A filter tested other rows than the query listed](filter_tests_another_row.md) | mended |
+| [A lock-out was verified while an earlier revocation's session was still closing](lock_out_overlooks_a_closing_session.md) | mended |
+| [A row with a NULL link was in neither a filter nor its negation](negated_filter_misses_null_rows.md) | mended |
+| [Some requests and files of other people's software were misread, or refused](other_peoples_forms_are_misread.md) | mended |
+| [A lock-out by a plain name with a slash was verified beside a stuck session](plain_name_misses_stuck_session.md) | mended |
+| [A repeated change to a role was verified beside the session that it had left open](repeated_role_misses_stuck_session.md) | mended |
+| [A removal counted the stuck sessions of the wrong people](session_is_sought_under_one_name.md) | mended |
+| [`--expires 12h` went by the client's clock](span_goes_by_the_clients_clock.md) | mended |
+| [A write was verified wherever a search had not looked](verdict_rests_on_a_search.md) | mended |
 
 ## Crashes and hangs
 
@@ -524,6 +544,12 @@ A promise about time or recovery was broken.
 | [One disk from a trial made every server refuse until root amended](trial_disk_stops_the_servers.md) | mended |
 | [A spare node with a "rehearsal's" disk makes servers refuse](spare_with_a_rehearsal_stops_the_servers.md) | no bug |
 | [A backup from the future made the archiver take a new one every 10 s](misdated_backup_sets_off_endless_backups.md) | mended |
+| [The chart and the example for Envoy failed in ways that their tests hid](deployments_meet_real_software.md) | mended |
+| [The receipts of deleted links held up every reply](discharges_swamp_the_nodes.md) | mended |
+| [Beside a large state, a clean restart of an agent refused checks](large_state_outlasts_a_restart.md) | mended |
+| [A provider waited for other people's sessions, and nobody heard of those that it left open](provider_waits_for_others_sessions.md) | mended |
+| [A clean restart of an agent ends its sessions](restart_ends_sessions.md) | **open** |
+| [A few changes make every member write, or fetch, the whole state again](state_is_rewritten_whole.md) | **open** |
 
 ## Changed tests
 
@@ -558,6 +584,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [Marked exports](changed-tests/marked_exports.md)
 - [Neighbours and new nodes of another history](changed-tests/other-histories.md)
 - [Versions, and the nodes' time](changed-tests/versions-and-time.md)
+- [Changed tests: proved verdicts](changed-tests/proofs.md)
 
 ## Adding a page
 
