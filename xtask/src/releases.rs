@@ -24,13 +24,14 @@ const HISTORY: Need = Need::Machine {
 };
 
 const LAST_RELEASE: Stage =
-    Stage::in_lane(DEBUG, "build the last release", build).needs(&[HISTORY]).cores(16);
+    Stage::in_lane(DEBUG, "build the last release", build).needs(&[HISTORY]).cores(6);
 
 pub(crate) const UPGRADE: Stage =
     Stage::timed("verify-upgrade", upgrade).after(&[BINARIES, LAST_RELEASE]).cores(7);
 
 /// It asks for the same packages as [`BINARIES`], and in the same build directory, so that only the
 /// release's own crates are compiled. Their version number keeps them apart from today's.
+/// The C library is left out, since its file has no version in its name.
 fn build() -> Result<()> {
     let commit = last_release!();
     sh(&format!(
@@ -39,7 +40,7 @@ fn build() -> Result<()> {
         git archive {commit} | tar -x -C {FOLDER}/source
         CARGO_BUILD_BUILD_DIR=$PWD/target cargo build --quiet --locked \
             --manifest-path {FOLDER}/source/Cargo.toml --target-dir {FOLDER}/source/target \
-            -p inforce -p inforce-lab -p inforce-c --features inforce-c/admin
+            -p inforce -p inforce-lab -p inforce-c --features inforce-c/admin --bins
         install -t {FOLDER} {FOLDER}/source/target/debug/inforce {FOLDER}/source/target/debug/inforce-lab
         rm -r {FOLDER}/source"
     ))
