@@ -223,6 +223,7 @@ impl<M: Model> World<M> {
             self.recover(plan)?;
             if plan.scene == Scene::Holds {
                 self.count_holds_exactly()?;
+                self.lose_a_server_with_holds()?;
             }
             plan.drill
                 .filter(|_| plan.scene == Scene::Storm)

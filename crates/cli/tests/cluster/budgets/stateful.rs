@@ -42,9 +42,11 @@ async fn fill_the_directory(cluster: &Cluster, target: &Target<'_>, users: &[Str
     let email = |it| json!({"value": format!("{it:v<1000}"), "type": "t".repeat(1_000)});
     let emails = Value::from_iter((0..20).map(email));
     let is_write = |it: &&Route| {
+        // Each path may end in a slash, and the base itself only says that nothing is there.
+        let path = it.path.trim_end_matches('/');
         [Method::POST, Method::PUT, Method::PATCH].contains(&it.method)
-            && it.path.starts_with("/scim/")
-            && !it.path.ends_with("/.search")
+            && path.starts_with("/scim/v2/")
+            && !path.ends_with("/.search")
     };
     for Route { method, path } in target.routes.iter().filter(is_write) {
         let mut taken = 0;
