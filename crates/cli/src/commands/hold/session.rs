@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, Result};
+use rustix::io::Errno;
 use rustix::process::{
     Pid, PidfdFlags, Signal, WaitOptions, getpid, kill_process, pidfd_open, pidfd_send_signal,
     set_child_subreaper, wait,
@@ -82,8 +83,8 @@ impl Session {
         let mut asked = HashSet::new();
         let mut is_first = true;
         loop {
-            self.reap();
-            let left = descendants(&self.inherited)?;
+            // The search reads every process of the machine, while a write waits.
+            let left = if self.reap() { descendants(&self.inherited)? } else { vec![] };
             if let Some(code) = self.code.filter(|_| left.is_empty()) {
                 return Ok(code);
             }
@@ -100,8 +101,13 @@ impl Session {
         }
     }
 
-    fn reap(&mut self) {
-        while let Ok(Some((child, status))) = wait(WaitOptions::NOHANG) {
+    /// Returns whether a child may be left. Without one there is no descendant either.
+    fn reap(&mut self) -> bool {
+        loop {
+            let (child, status) = match wait(WaitOptions::NOHANG) {
+                Ok(Some(exit)) => exit,
+                other => return other.err() != Some(Errno::CHILD),
+            };
             self.inherited.retain(|it| *it != child);
             if child == self.command && self.code.is_none() {
                 let killed = status.terminating_signal().map(|signal| KILLED + signal);
