@@ -12,4 +12,4 @@ State: mended.
 
 **Cost.** Some queries that were right are refused, since they look like the mistake: a `union` branch that is meant for every row, and a column from a self-join that is not planned with `via`.
 
-**Review.** An independent tester tried about 100 more queries, and found five kinds that listed wrongly: the filter as a column beside an alias, a `select` that correlates the table of its own values, a forgotten prefix in Django, an aggregate over a second join, and an untied subquery for a single column. Those are refused now, and are in the same tests. Two slips still pass, since each reads like a join that was meant: a `select` whose own two tables are not joined, and a tie to the row's own foreign key to its parent.
+**Review.** An independent tester tried about 100 more queries, and found five kinds that listed wrongly: the filter as a column beside an alias, a `select` that correlates the table of its own values, a forgotten prefix in Django, an aggregate over a second join, and an untied subquery for a single column. Those are refused now, and are in the same tests. So are a `select` whose own two tables are not joined, and in Django a tie to the row's parent. [One query](loader_criteria_miss_an_alias.md) still lists wrongly.

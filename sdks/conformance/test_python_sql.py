@@ -823,6 +823,7 @@ def test_sqlalchemy_refuses_many_values_of_which_only_some_are_the_rows(engine):
         values(sa.union_all(sa.select(tied[1].subquery()), sa.select(first.cte())).subquery()),
         values(sa.except_(tied[0], second).subquery()),
         sa.select(TEAMS.c.team).where(TEAMS.c.chart == Chart.id, TEAMS.c.team.in_(anywhere)),
+        sa.select(TEAMS.c.team).where(TEAMS.alias().c.chart == Chart.id),
     ]:
         with pytest.raises(inforce.BadArgument, match="correlate"):
             select(rows)
@@ -928,6 +929,7 @@ def test_django_is_exact_for_the_join_that_it_runs_or_refuses(engine):
     by_ward = store.plan("user:a", "can_read", "chart", columns={"ward": Link("ward")})
     for query in [
         lambda: cares.filter(visible("file__pk", of_floor)),
+        lambda: files.filter(visible("pk", cares.filter(file=models.OuterRef("older__pk")))),
         lambda: floors.annotate(files=models.Count("file")).filter(visible("file__pk")),
         lambda: files.filter(by_ward.django(id="pk", ward="older__floor")),
         lambda: files.filter(by_ward.django(id="older__pk", ward="floor")),
@@ -949,3 +951,13 @@ def test_django_is_exact_for_the_join_that_it_runs_or_refuses(engine):
     assert [it.pk for it in files.filter(by_ward.django(id="older", ward="older__floor"))] == [3]
     for user, listed in [("user:a", [2]), ("user:b", [None])]:
         assert list(hers(store.plan(user, "reads", "chart").django(id="file__pk"))) == listed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLAlchemy leaves the alias out")
+def test_sqlalchemy_applies_loader_criteria_to_both_sides_of_a_self_join(engines):
+    store = store_of(["ward"], [("user:a", "reads", f"chart:{it}") for it in (1, 2)])
+    visible = store.plan("user:a", "reads", "chart").sqlalchemy(id=Chart.id)
+    following = orm.aliased(Chart)
+    query = sa.select(following.id).select_from(Chart).join(following, following.id == Chart.id + 1)
+    criteria = orm.with_loader_criteria(Chart, visible, include_aliases=True)
+    assert ids(engines["sqlite"], query.options(criteria)) == [2]

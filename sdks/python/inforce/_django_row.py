@@ -96,13 +96,17 @@ def _check_rows(query: Any, name: str, field: Any, ids: set[Any]) -> None:
         model = id.target.related_model
     for column in _columns(field):
         own = _path(query, column.alias)
-        if own == path or [*own, column.target] == path or column.alias not in query.alias_map:
+        if [*own, column.target] == path or column.alias not in query.alias_map:
             continue
-        is_on_the_way = own == path[: len(own)] and not all(
-            it.one_to_one for it in path[len(own) :]
-        )
-        is_other_key = isinstance(field, models.Exists) and column.target.primary_key
-        if column.target.model is model or (is_on_the_way and is_other_key):
+        is_tie = isinstance(field, models.Exists)
+        if own == path:
+            is_other = is_tie and column.target.related_model is model
+        else:
+            is_on_the_way = own == path[: len(own)]
+            is_on_the_way &= not all(it.one_to_one for it in path[len(own) :])
+            is_other_key = is_tie and is_on_the_way and column.target.primary_key
+            is_other = is_other_key or column.target.model is model
+        if is_other:
             _refuse(
                 f"{name} is read from another row than id is: give both the same path, or plan "
                 "it with `via` if it is another row's"

@@ -123,12 +123,19 @@ class _Trial:
         self.outer.append(column)
 
     def _check_own(self, select: Any, table: Any) -> None:
-        """A copy of the rows' table that is neither joined nor shown was meant to be the row."""
+        """A copy of the rows' table that is neither joined nor shown was meant to be the row.
+
+        And if one of a `select`'s own tables is tied to the row, so must that of its values be.
+        """
         froms = select["asfrom_froms"]
         meant = [it for it in froms if isinstance(it, sa.Join)]
         meant += select["selectable"].columns_clause_froms
         if len(froms) > 1 and table.name not in _names(meant) and _ids_in(table, self.ids):
             _refuse(f"a select in {self.name} reads every row of {table.description}: {TIE}")
+        tied = _joined_to(_names(select["correlate_froms"]) - _names(froms), select)
+        shown = _names(select["selectable"].columns_clause_froms)
+        if tied & _names(froms) and shown and not shown & tied:
+            _refuse(f"a select in {self.name} ties another table than that of its values: {TIE}")
 
 
 class _Statement:
@@ -142,15 +149,9 @@ class _Statement:
         joins = [it for it in froms if isinstance(it, sa.Join)]
         where = getattr(statement, "_where_criteria", ())
         self.conditions = [*where, *(it.onclause for it in joins)]
-        comparisons = _parts(where, (operators.and_, operators.or_, operators.inv))
         own = _names(froms)
         around = _names(entry["correlate_froms"]) - own
-        links = [around, *(_names([it]) for it in [*joins, *comparisons])]
-        # A lateral subquery, or a function such as json_each, is joined by its arguments.
-        self.joined = self.home | _names(it for it in froms if getattr(it, "_is_lateral", False))
-        self.joined |= _names(it for it in froms if isinstance(it, sa.TableValuedAlias))
-        while more := [it for it in links if it & self.joined and it - self.joined]:
-            self.joined = self.joined.union(*more)
+        self.joined = _joined_to(self.home, entry)
         is_select = isinstance(statement, sa.Select)
         shown = _names(statement.columns_clause_froms if is_select else [statement.table])
         strays = [it for it in froms if getattr(it, "name", None) in shown - self.joined]
@@ -175,6 +176,21 @@ class _Statement:
         demands = _parts(self.conditions, (operators.and_,))
         equations = (it for it in demands if getattr(it, "operator", None) is operators.eq)
         return any(_spelled([it.left, it.right]) == _spelled(columns) for it in equations)
+
+
+def _joined_to(tables: set[str], entry: Any) -> set[str]:
+    """These tables, and all that a statement's joins and conditions link to them."""
+    froms = entry["asfrom_froms"]
+    where = getattr(entry["selectable"], "_where_criteria", ())
+    comparisons = _parts(where, (operators.and_, operators.or_, operators.inv))
+    links = [_names([it]) for it in [*froms, *comparisons]]
+    links.append(_names(entry["correlate_froms"]) - _names(froms))
+    # A lateral subquery, or a function such as json_each, is joined by its arguments.
+    joined = tables | _names(it for it in froms if getattr(it, "_is_lateral", False))
+    joined |= _names(it for it in froms if isinstance(it, sa.TableValuedAlias))
+    while more := [it for it in links if it & joined and it - joined]:
+        joined = joined.union(*more)
+    return joined
 
 
 def _ids_in(table: Any, ids: list[Any]) -> list[tuple[Any, Any]]:
