@@ -42,7 +42,7 @@ It ran beside other builds, at a load of 60 to 100, and was stopped before most 
 | test | cause | what changed |
 | --- | --- | --- |
 | the simulation's `processes_count_exactly_what_threads_do` | Its 920 seeds never left a session on a missing server, so they "proved too little". | Each run of the scene `holds` now ends by losing a server. 400 seeds had no such session, and now have 22,414 sightings. |
-| the node's test of budgets | It discovers routes, and took SCIM's new paths with a last slash for writes. | It passes over `.search/` and the base, as it did over `.search`. |
+| the node's test of budgets | It discovers routes, and took SCIM's new paths with a last slash for writes. | It passes over `.search/` and the base, as it did over `.search`, and creates other users through `Users/`. |
 | `a_command_and_all_that_it_started_are_gone_when_the_revocation_returns` | The session was confirmed late. By reading, the new keeper doubled the searches of `/proc`, on a machine with very many processes. | No search is made once no child is left. The cause was not reproduced. |
 | two tests of imports | Lifting a block now needs the waiver. | `import` takes it. |
 | `every_mutant_still_applies` | A line had been rewritten. | The mutant follows it. |

@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 10 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 11 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 478 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
@@ -372,6 +372,7 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [After two lost renames, a repeated revocation hit another holder of the name](revocation_hits_another_holder_of_the_name.md) | mended |
 | [After 1 s of silence from its agent, a process's stuck sessions were forgotten](silence_forgets_open_sessions.md) | mended |
 | [An undo let a leaver back in whose removal had been refused, or spelt otherwise](undo_revives_whom_a_refusal_left_in.md) | mended |
+| [As loader criteria, a filter misses one side of a self-join](loader_criteria_miss_an_alias.md) | **open** |
 
 ## Crashes and hangs
 

@@ -52,7 +52,8 @@ async fn fill_the_directory(cluster: &Cluster, target: &Target<'_>, users: &[Str
         let mut taken = 0;
         for (nth, id) in users.iter().enumerate() {
             let path = path.replace("/Users/Users", &format!("/Users/{id}"));
-            let name = if method == Method::POST { "newcomer" } else { "person" };
+            let newcomer = if path.ends_with('/') { "latecomer" } else { "newcomer" };
+            let name = if method == Method::POST { newcomer } else { "person" };
             let body = if method == Method::PATCH {
                 json!({"Operations": [{"op": "replace", "path": "emails", "value": emails}]})
             } else {
