@@ -57,9 +57,10 @@ A run has about 30 restarts, 11,000 writes and 2 million checks, and takes 95 s.
 
 The checker already let a restarted server refuse. A new reach, `Restarted`, takes that leave away from its workers. The administrator gives up no request, and each must be decided within 10 s.
 
-**A wrong first guess.** The run first kept every bound on waits, with requests of 20,000 changes. With 0.3 optimised it passed twice. With both builds unoptimised, on 4 cores of a machine with a load of 30 to 40, it failed twice:
+**Two failures on too few cores.** The run keeps every bound on waits, with requests of 20,000 changes. With 0.3 optimised it passed twice. With both builds unoptimised, on 4 cores of a machine with a load of 30 to 40, it failed twice:
 once 3 small writes took 0.6 to 0.7 s and the large one 3.7 s, and once 2 checks waited 0.5 s. Each time a site's relay was 0.5 to 0.7 s late just as a large request committed. Nothing was refused.
-We did not find out whether that is only the machine. No other stage has a site together with large requests. The run now sends 12,000 changes, and leaves the tight bounds beside them to `verify-large`. It still allows no refusal there.
+We did not find out whether that is only the machine. No other stage has a site together with large requests. For a while the run sent 12,000 changes, and left the tight bounds beside them to `verify-large`.
+That loosened a fault test after it had failed, and a second reader took it back. The stage asks for 7 cores, and had failed on 4. With every bound and 20,000 changes, it passed 4 runs of 4 on 32 cores, beside four other stages of `verify`.
 
 **Building the old release.** A build directory of its own would compile every dependency again. `CARGO_BUILD_BUILD_DIR` shares those, and keeps the two programs apart from today's. It comes after the builds that more tests wait for.
 

@@ -50,6 +50,6 @@ fn upgrade() -> Result<()> {
     let seed = 16 + soak::seed().unwrap_or(0);
     sh(&format!(
         "target/bin/inforce-lab verify --upgrade-from {FOLDER}/inforce --servers 4 --sites 1 --holds \
-         --large 12000 --checks 8000 --writes 100 --seed {seed}"
+         --large 20000 --checks 8000 --writes 100 --seed {seed}"
     ))
 }

@@ -26,8 +26,8 @@ pub mod ward;
 
 use std::{io, num::NonZero, path::Path, thread};
 
+use conditions::Conditions;
 pub use conditions::RECOVERY_TIME;
-use conditions::{Conditions, Spans};
 use history::{Event, Handle, Moment, Round, Span};
 pub use report::{Count, Report, Rule};
 use requests::Requests;
@@ -40,7 +40,6 @@ pub struct Checker<'a> {
     requests: Requests<'a>,
     conditions: Conditions<'a>,
     timeline: Timeline,
-    untimed: Spans,
 }
 
 impl<'a> Checker<'a> {
@@ -49,8 +48,7 @@ impl<'a> Checker<'a> {
         let requests = Requests::gather(events);
         let conditions = Conditions::gather(events);
         let timeline = Timeline::replay(&requests, &conditions);
-        let untimed = rules::upgrades::untimed(events, &requests);
-        Self { events, requests, conditions, timeline, untimed }
+        Self { events, requests, conditions, timeline }
     }
 
     /// Judges what one handle was asked and what it answered, in the order it happened.

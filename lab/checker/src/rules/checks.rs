@@ -206,8 +206,7 @@ impl Judge<'_> {
             return;
         }
         let whole = Span { from: round.began, to: round.end() };
-        if [&self.restarting, &self.checker.untimed].iter().any(|it| !it.meeting(whole).is_empty())
-        {
+        if !self.restarting.meeting(whole).is_empty() {
             return;
         }
         let is_detoured = !self.detoured.meeting(whole).is_empty();

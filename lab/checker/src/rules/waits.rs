@@ -23,7 +23,7 @@ const BURST: usize = 1_000;
 /// What such a request may take in all, however short the leases are.
 const WITH_A_LONG_RECEIPT: Duration = Duration::from_millis(750);
 /// A request of more changes than this may make every cache slow.
-pub(super) const LARGE: usize = 10_000;
+const LARGE: usize = 10_000;
 /// What a large request may add to its own wait and to a burst's, by having the stage. A small write
 /// gets nothing for it.
 const STAGING: Duration = Duration::from_secs(1);
@@ -60,9 +60,7 @@ fn bounds(checker: &Checker, stage: &Stage, report: &mut Report) {
     let large =
         Spans::of(over(LARGE).flat_map(|story| &story.attempts).map(|attempt| attempt.span));
     let mut longest = None;
-    let is_timed =
-        |span| conditions.nodes_are_well(span) && checker.untimed.meeting(span).is_empty();
-    for attempt in checker.requests.attempts().filter(|it| is_timed(it.span)) {
+    for attempt in checker.requests.attempts().filter(|it| conditions.nodes_are_well(it.span)) {
         let span = attempt.span;
         let silenced = silenced(&conditions.faults, span);
         let relays = failed_relays(&conditions.faults, span);
