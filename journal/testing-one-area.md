@@ -46,3 +46,5 @@ It ran beside other builds, at a load of 60 to 100, and was stopped before most 
 | `a_command_and_all_that_it_started_are_gone_when_the_revocation_returns` | The session was confirmed late. By reading, the new keeper doubled the searches of `/proc`, on a machine with very many processes. | No search is made once no child is left. The cause was not reproduced. |
 | two tests of imports | Lifting a block now needs the waiver. | `import` takes it. |
 | `every_mutant_still_applies` | A line had been rewritten. | The mutant follows it. |
+
+The next full run, of `fe607689`, failed the ledger's two tests against its reference model. A grant whose time has passed had just been held to a removal's test of names, and the model had not followed. Once it did, it showed a false alarm in the product: the receipt did not pin the reverse index for such a grant, so a group that only its members vouch for counted as nobody. It now pins it, as for a revocation. That makes the receipt of an expiring grant to a new name dearer, by an amount that we have not measured.

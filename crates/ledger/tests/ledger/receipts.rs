@@ -75,7 +75,7 @@ pub(crate) fn assert_receipt(
         }
     }
     assert_eq!((allowed.next(), denied.next()), (None, None), "{changes:?}");
-    assert_people(past, before, &after, changes, receipt);
+    assert_people(past, before, &after, changes, now, receipt);
 }
 
 /// Only a role that loses an action is unchecked, since the world is too small for any bound.
@@ -148,6 +148,7 @@ fn assert_people(
     before: &Model,
     after: &Model,
     changes: &[Change],
+    now: i64,
     receipt: &Receipt,
 ) {
     let mut known: BTreeSet<_> = after.grants.keys().map(|grant| &grant.subject).collect();
@@ -157,7 +158,8 @@ fn assert_people(
     let mut nobody = Vec::new();
     for (index, change) in (0..).zip(changes) {
         let has_changed = !receipt.unchanged.contains(&index);
-        nobody.extend((!is_known(past, [before, after], change, has_changed)).then_some(index));
+        nobody
+            .extend((!is_known(past, [before, after], change, now, has_changed)).then_some(index));
         let Change::Suspend { subject } = change else { continue };
         suspended.get_or_insert(BTreeSet::new()).extend(after.suspended.get(subject).cloned());
         nobody.extend(
@@ -171,8 +173,14 @@ fn assert_people(
     assert_eq!(receipt.reached_nobody, nobody, "{changes:?}");
 }
 
-/// Whether something vouches for each name of a removal.
-fn is_known(past: &Past, states: [&Model; 2], change: &Change, has_changed: bool) -> bool {
+/// Whether something vouches for each name of a removal, which a grant that has ended is too.
+fn is_known(
+    past: &Past,
+    states: [&Model; 2],
+    change: &Change,
+    now: i64,
+    has_changed: bool,
+) -> bool {
     let is_somebody = |name: &Name| {
         past.holders.contains(name)
             || states.iter().any(|it| {
@@ -184,7 +192,9 @@ fn is_known(past: &Past, states: [&Model; 2], change: &Change, has_changed: bool
         Change::RevokeAll { subject } if has_changed => is_somebody(subject),
         Change::RevokeAll { subject } => past.holders.contains(subject),
         _ if has_changed => true,
-        Change::Revoke { subject, action, resource } => {
+        Change::Grant { .. } if admitted(change, now).is_some() => true,
+        Change::Grant { subject, action, resource, .. }
+        | Change::Revoke { subject, action, resource } => {
             is_somebody(subject)
                 && past.actions.contains(action)
                 && past.resources.contains(resource)
