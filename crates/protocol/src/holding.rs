@@ -23,6 +23,11 @@ const SLOW_ROUND_TRIP: Duration = Duration::from_millis(750);
 /// A wall clock is rounded down to a millisecond three times on each level of the tree.
 const ROUNDING_MS: u64 = 3;
 
+/// C8: the latest that a wall clock may be which a grantor has reported as `unix_ms` at `moment`.
+pub(crate) fn wall_clock_at(unix_ms: u64, moment: Moment) -> WallTime {
+    WallTime::showing(unix_ms, moment).ahead_by(ROUNDING_MS)
+}
+
 /// One incarnation's requests. Each carries the time of its sending, so only the rounds need remembering.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Requests {
@@ -51,6 +56,11 @@ impl Requests {
     pub(crate) fn next(&mut self, now: Moment) -> RequestId {
         self.last.number = now.0.max(self.last.number + 1);
         self.last
+    }
+
+    /// When the last request was sent. Every later one counts as sent after this.
+    pub(crate) fn last_sent(&self) -> Moment {
+        Moment(self.last.number)
     }
 
     /// No reply to a request that has been made so far counts any longer.
@@ -136,7 +146,7 @@ impl GrantorsClock {
         }
         self.request = id;
         let sent = Moment(id.number);
-        let read_at = |moment| WallTime::showing(unix_ms, moment).ahead_by(ROUNDING_MS);
+        let read_at = |moment| wall_clock_at(unix_ms, moment);
         let has_reading = is_steady && self.time != WallTime::default();
         self.time = if by <= sent + SLOW_ROUND_TRIP || !has_reading {
             read_at(sent)

@@ -15,6 +15,7 @@ pub mod node;
 pub mod notice;
 pub mod policy;
 pub mod relay;
+pub mod witness;
 
 mod address;
 mod backoff;

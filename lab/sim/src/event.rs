@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use inforce_protocol::policy::Probe;
+use inforce_protocol::witness::Reading;
 use inforce_protocol::{
     self as protocol, AgentId, Grant, Incarnation, NodeGrant, Origin, Position, Range,
     SignedRecord, Stint, ToFeeder, Vouch,
@@ -94,6 +95,8 @@ pub(crate) enum ToRelay {
     /// On a link of its own.
     Left(ServerId, Incarnation),
     Load(ServerId),
+    /// A datagram to the server's witness of this number, with a nonce.
+    Time(ServerId, usize, u64),
     Records(Rc<[SignedRecord]>),
 }
 
@@ -118,6 +121,8 @@ pub(crate) enum ToServer {
     LinkClosed(RelayAt, Link),
     Snapshot(RelayAt, Shown, Snapshot),
     Records(RelayAt, Shown),
+    /// From the witness of this number, with the request's nonce.
+    Reading(usize, u64, Reading),
 }
 
 #[derive(Clone, Copy, Debug)]

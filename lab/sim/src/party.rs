@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use inforce_protocol::{CacheName, NodeName, RelayId, Roster, SiteName};
 
 const NODE_NAMES: [&str; 7] = ["n0", "n1", "n2", "n3", "n4", "n5", "n6"];
-const STATION_NAMES: [&str; 4] = ["r0", "r1", "r2", "r3"];
+const STATION_NAMES: [&str; 6] = ["r0", "r1", "r2", "r3", "r4", "r5"];
 const SITE_NAMES: [&str; 2] = ["east", "west"];
 
 /// One of the machines that may run a node.
@@ -18,8 +18,8 @@ pub(crate) struct NodeId(pub(crate) usize);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ServerId(pub(crate) usize);
 
-/// One of the machines that run a relay apart from the nodes. Each site has two.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// One of the machines that run a relay apart from the nodes. Each site has up to three.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct StationId(pub(crate) usize);
 
 /// Where a relay runs.
@@ -72,9 +72,10 @@ impl ServerId {
 
 impl StationId {
     pub(crate) const COUNT: usize = STATION_NAMES.len();
+    pub(crate) const PER_SITE: usize = Self::COUNT / SITE_NAMES.len();
 
     pub(crate) fn site(self) -> usize {
-        self.0 / 2
+        self.0 / Self::PER_SITE
     }
 }
 

@@ -32,6 +32,9 @@ pub enum Scene {
     /// The same as the first, with up to 250 caches, whose relays run short of CPU time. Only every
     /// hundredth seed has it.
     Overload,
+    /// A site whose relays witness the time, while they and a server are paused and put back to
+    /// snapshots. Only every tenth seed has it.
+    Witnesses,
 }
 
 impl Scene {
@@ -88,6 +91,7 @@ pub(crate) struct Plan {
     pub(crate) fault_gap: Duration,
     /// Whether the cluster is put back to an older state during the storm (H1).
     pub(crate) restored: bool,
+    pub(crate) has_holds: bool,
     /// Whether writes stop with the storm, so that recovery cannot lean on them.
     pub(crate) recovers_idle: bool,
     pub(crate) drill: Option<Drill>,
@@ -192,6 +196,7 @@ impl Plan {
             faults,
             fault_gap: ms(dice.pick(&[200, 600, 2_000])),
             restored: dice.chance(0.15),
+            has_holds: false,
             recovers_idle: dice.chance(0.5),
             // A cache is judged against its peers, so a drill needs some.
             drill: (servers > 1 && dice.chance(0.2)).then(|| dice.pick(Drill::VARIANTS)),

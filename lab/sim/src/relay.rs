@@ -6,6 +6,7 @@ mod process;
 use std::time::Duration;
 
 use inforce_protocol::relay::Clocks;
+use inforce_protocol::witness::Reading;
 use process::Process;
 
 use crate::clock::{Clock, Time};
@@ -30,6 +31,9 @@ struct Machine {
 #[derive(Clone)]
 pub(crate) struct Relay {
     machine: Machine,
+    boot_id: u64,
+    /// Names the present start of its process.
+    start: u64,
     pub(crate) paused_until: Time,
     /// The nodes that its operator has listed. Without a list, the operator keeps up with the roster.
     pub(crate) seeds: Option<Nodes>,
@@ -54,6 +58,8 @@ impl Relay {
         let boot = Clock::of_cache(dice);
         Self {
             machine: Machine { at, trusts_clock, raw, boot, run_id: RunId::default() },
+            boot_id: at.index() as u64,
+            start: 0,
             paused_until: Time::ZERO,
             seeds: if let RelayAt::Node(own) = at { Some([own].into()) } else { None },
             knows: Knowledge::default(),
@@ -63,6 +69,17 @@ impl Relay {
 
     pub(crate) fn trusts_clock(&self) -> bool {
         self.machine.trusts_clock
+    }
+
+    /// Q1: what it would reply as a witness, if it is up.
+    pub(crate) fn reading(&self, now: Time) -> Option<Reading> {
+        let start = self.process.as_ref().map(|_| self.start)?;
+        Some(Reading { boot: self.boot_id, start, at: self.machine.boot.read(now) })
+    }
+
+    /// Gives it the boot id of `other`, with which it must from now on be paused and reverted.
+    pub(crate) fn share_kernel_with(&mut self, other: &Self) {
+        self.boot_id = other.boot_id;
     }
 
     /// Since when all its threads have been running, if it is up.
@@ -94,6 +111,7 @@ impl Relay {
     pub(crate) fn start(&mut self, env: &mut Env) {
         if self.process.is_none() {
             self.machine.run_id.0 += 1;
+            self.start = env.now.as_nanos() as u64;
             self.knows = Knowledge::default();
             env.listeners.set(self.machine.at, true);
             self.process = Some(Box::new(Process::start(env, &self.machine)));
@@ -138,6 +156,11 @@ impl Relay {
         let at = self.machine.at;
         match (&mut self.process, event) {
             (_, ToRelay::Start) => self.start(env),
+            (_, ToRelay::Time(server, nth, nonce)) => {
+                if let Some(reading) = self.reading(env.now) {
+                    env.tell_server(at, server, ToServer::Reading(nth, nonce, reading));
+                }
+            }
             (_, ToRelay::Cache(server, link, _)) if !env.listeners.knows(at, link) => {
                 env.tell_server(at, server, ToServer::LinkClosed(at, link));
             }

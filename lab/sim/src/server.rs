@@ -5,6 +5,7 @@ mod hypervisor;
 mod process;
 mod region;
 mod rounds;
+mod witnesses;
 mod worker;
 
 use std::cell::Cell;
@@ -56,6 +57,9 @@ pub(crate) struct Host {
     started: Moment,
     /// The relays of its site, if that has any.
     pub(crate) site_relays: Vec<RelayAt>,
+    /// Whether those witness the time, and the checks that wait for them.
+    pub(crate) has_witnesses: bool,
+    witnessed: Vec<witnesses::Check>,
     /// How many checks it has refused.
     pub(crate) refusals: Cell<u64>,
     /// Workers may go on reading a region after its writer has died. The last is the current one.
@@ -103,6 +107,8 @@ impl<M: Model> Server<M> {
             run_id: RunId::default(),
             started: Moment::ZERO,
             site_relays: Vec::new(),
+            has_witnesses: false,
+            witnessed: Vec::new(),
             refusals: Cell::default(),
             regions: Vec::new(),
             checkpoints: Vec::new(),
@@ -171,6 +177,9 @@ impl<M: Model> Server<M> {
     }
 
     pub(crate) fn handle(&mut self, env: &mut Env, event: ToServer) -> Verdict {
+        if let ToServer::Reading(nth, nonce, reading) = event {
+            self.host.hear_witness(env, (nth, nonce), reading)?;
+        }
         match (&mut self.cache, event) {
             (_, ToServer::Timer(run_id, _)) if run_id != self.host.run_id => {}
             (Cache::Down, ToServer::Start) => self.start(env)?,

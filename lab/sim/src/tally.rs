@@ -101,6 +101,12 @@ pub(crate) enum Count {
     OpenHoldsOnUnheardServers,
     OpenSessionsOnMissingServers,
     PassesThatARelayCouldNotFinish,
+    ChecksProvedByWitnesses,
+    NewNamesForLostWitnesses,
+    WitnessesOnOneKernel,
+    WitnessesStruck,
+    ServersStruckBesideWitnesses,
+    ServersStruckWithAWitness,
 }
 
 impl Count {
@@ -114,8 +120,10 @@ impl Count {
             Scene::Pauses
         } else if self < Self::PassesThatARelayCouldNotFinish {
             Scene::Holds
-        } else {
+        } else if self < Self::ChecksProvedByWitnesses {
             Scene::Overload
+        } else {
+            Scene::Witnesses
         }
     }
 }

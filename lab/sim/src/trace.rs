@@ -24,6 +24,7 @@ impl Event {
             Self::Relay(_, ToRelay::Timer(_, timer)) => {
                 matches!(timer, RelayTimer::Tick | RelayTimer::Wake(_))
             }
+            Self::Relay(_, ToRelay::Time(..)) | Self::Server(_, ToServer::Reading(..)) => true,
             Self::Server(_, event) => matches!(event, ToServer::Timer(_, CacheTimer::Round)),
             event => matches!(event, Self::Worker(_) | Self::Contacts),
         }
@@ -113,6 +114,7 @@ impl Display for ToRelay {
             Self::Fetched(server, _) => write!(f, "<- what {server} lacks"),
             Self::Cache(from, _, message) => write!(f, "<- {from}: {}", to_relay(message)),
             Self::Left(from, _) => write!(f, "<- {from}: an earlier incarnation has left"),
+            Self::Time(from, ..) => write!(f, "<- {from}: asks the time"),
             Self::Load(from) => write!(f, "<- {from}: asks for a snapshot"),
             Self::Records(it) => write!(f, "<- {}", records(it)),
         }
@@ -133,6 +135,7 @@ impl Display for ToServer {
                     lease(it.lease)
                 )
             }
+            Self::Reading(nth, _, it) => write!(f, "<- witness {nth}: {:?}", it.at),
             Self::LinkClosed(to, _) => write!(f, "loses its link to {to}"),
             Self::Range(from, _, range) => write!(f, "<- {from}: {range}"),
             Self::Records(from, it) => write!(f, "<- {from}: {}", records(&it.records)),

@@ -9,6 +9,7 @@ mod overload;
 mod pauses;
 mod recovery;
 mod storm;
+mod witnesses;
 
 use std::time::Duration;
 
@@ -38,6 +39,7 @@ pub(crate) fn run(seed: u64, scene: Scene, traced: bool) -> Result<Tally, Violat
     let one_seed_in = match scene {
         Scene::Holds => 3,
         Scene::Overload => overload::ONE_SEED_IN,
+        Scene::Witnesses => witnesses::ONE_SEED_IN,
         _ => 1,
     };
     if !seed.is_multiple_of(one_seed_in) {
@@ -52,6 +54,8 @@ pub(crate) fn run(seed: u64, scene: Scene, traced: bool) -> Result<Tally, Violat
         let plan = match scene {
             Scene::Holds => plan.with_holds(),
             Scene::Overload => plan.with_a_crowd(&mut dice),
+            Scene::Witnesses if dice.chance(0.2) => plan.with_witnesses(&mut dice).with_holds(),
+            Scene::Witnesses => plan.with_witnesses(&mut dice),
             _ => plan,
         };
         return World::<Bits>::new(&plan, dice, traced).run(&plan);
@@ -167,7 +171,9 @@ impl<M: Model> World<M> {
     /// The relays apart from the nodes that this run has.
     fn stations(&self) -> impl Iterator<Item = StationId> + use<M> {
         let sites = self.sites.clone().into_iter().enumerate();
-        sites.flat_map(|(site, it)| (0..it.relays).map(move |nth| StationId(2 * site + nth)))
+        sites.flat_map(|(site, it)| {
+            (0..it.relays).map(move |nth| StationId(StationId::PER_SITE * site + nth))
+        })
     }
 
     fn parties(&self) -> Vec<Party> {
@@ -209,11 +215,15 @@ impl<M: Model> World<M> {
 
     fn run(mut self, plan: &Plan) -> Result<Tally, Violation> {
         self.env.note(format_args!("{plan:?}"));
-        self.env.judge.holds.is_on = plan.scene == Scene::Holds;
+        self.env.judge.holds.is_on = plan.has_holds;
+        if plan.scene == Scene::Witnesses {
+            self.seat_witnesses();
+        }
         self.begin();
         match plan.scene {
             Scene::Storm | Scene::Holds => self.storm(plan)?,
             Scene::Pauses => self.pauses(plan)?,
+            Scene::Witnesses => self.witnesses(plan)?,
             Scene::Foundings => self.foundings(plan)?,
             Scene::Overload => self.overload(plan)?,
         }
@@ -221,7 +231,7 @@ impl<M: Model> World<M> {
             self.env.tally.count(Count::StormsWithARandomPolicy);
         } else {
             self.recover(plan)?;
-            if plan.scene == Scene::Holds {
+            if plan.has_holds {
                 self.count_holds_exactly()?;
                 self.lose_a_server_with_holds()?;
             }
@@ -297,6 +307,9 @@ impl<M: Model> World<M> {
             Event::Write => self.keep_writing(),
         }
         self.env.judge.check_grants()?;
+        if self.servers[0].host.has_witnesses {
+            self.check_witnessed()?;
+        }
         // A crowd has one history and no frozen machine. So only its own step, or an acknowledgement,
         // can make a server stale.
         let looks_at_all = self.servers.len() <= ServerId::FEW

@@ -14,6 +14,7 @@ use super::Effect;
 use super::partials::Partials;
 use crate::holding::{GrantorsClock, Held, Requests, Unusable};
 use crate::time::usable;
+use crate::witness::{Panel, Warrant};
 use crate::{ClockTrust, Grant, Head, Moment, Reason, WallTime};
 
 /// Which checks may be answered.
@@ -49,6 +50,7 @@ impl Cover {
 pub(super) struct LeaseHolder {
     pub(super) requests: Requests,
     pub(super) partials: Partials,
+    pub(super) panel: Panel,
     /// H7: while this is set, it publishes no later deadline or round.
     pub(super) is_withheld: bool,
     unusable: Unusable,
@@ -75,6 +77,12 @@ impl LeaseHolder {
         self.clock.time
     }
 
+    /// Q2: the leases behind the published deadline, by the witnesses' clocks. H7 withholds them all,
+    /// since after a pause the deadline that it holds on to has not passed.
+    pub(super) fn warrant(&self) -> Warrant {
+        if self.is_withheld { Warrant::default() } else { self.panel.warrant(self.published.until) }
+    }
+
     /// Forgets every lease, and those that are on their way.
     pub(super) fn drop_leases(&mut self) {
         self.requests.disown();
@@ -89,6 +97,7 @@ impl LeaseHolder {
         let Some(lease) = grant.lease else { return };
         self.unusable.add(now, Held { lease, sent, round: grant.id.round.number });
         self.clock.read(grant.id, now - grant.held, grant.unix_ms, is_steady);
+        self.panel.read_wall_clock(sent, grant.unix_ms);
     }
 
     /// T12: takes in what the partial leases come to at `head`.
@@ -113,7 +122,9 @@ impl LeaseHolder {
             effects.push_back(Effect::SetOverdue(self.overdue));
         }
         for held in self.unusable.take_usable(&head.history) {
-            self.cover.extend(Cover::of(held, trust));
+            let cover = Cover::of(held, trust);
+            self.cover.extend(cover);
+            self.panel.count_lease(held.sent, cover.until.since(held.sent));
         }
         let cover = if head.membership.held { Cover::default() } else { self.cover };
         let cover = if self.is_withheld { cover.at_most(self.published) } else { cover };

@@ -19,4 +19,5 @@ mod slow_lines;
 mod slow_nodes;
 mod splits;
 mod waits;
+mod witnesses;
 mod world;

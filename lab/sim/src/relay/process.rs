@@ -195,6 +195,7 @@ impl Process {
                     .for_each(|it| self.upstream.carried(it.clone(), !it.signature.is_empty()));
             }
             ToRelay::Start
+            | ToRelay::Time(..)
             | ToRelay::Grant(..)
             | ToRelay::Feed(..)
             | ToRelay::NodeLinkClosed(..) => {}

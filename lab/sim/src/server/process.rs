@@ -59,6 +59,8 @@ pub(super) struct Process<I> {
     heard: Knowledge,
     /// When the round timer is set for.
     tick_at: Time,
+    /// When the witnesses are to be asked again.
+    readings_due: Moment,
 }
 
 impl<I: Index> Process<I> {
@@ -91,6 +93,7 @@ impl<I: Index> Process<I> {
             old_name: None,
             heard: host.knows,
             tick_at: env.now,
+            readings_due: now,
         };
         process.check_state(env, host, entry)?;
         host.regions.retain(|region| now < region.deadline());
@@ -153,6 +156,7 @@ impl<I: Index> Process<I> {
             ToServer::Range(from, link, range) if self.is_open(from, link) => {
                 self.offer(env, now, from, range)
             }
+            ToServer::Reading(nth, nonce, it) => self.replica.hear_witness(now, nth, nonce, it),
             ToServer::Compacted(from, link) if self.is_open(from, link) => {
                 self.replica.compacted(now, from.id())
             }
@@ -163,6 +167,7 @@ impl<I: Index> Process<I> {
             _ => {}
         }
         self.watch_host(env, host);
+        host.ask_witnesses(env, &mut self.replica, &mut self.readings_due);
         self.rounds.advance(env, host, &self.region, &mut self.replica);
         let mut ending = self.work(env, host)?;
         if ending.is_none() && env.now >= host.paused_until && !self.leaving {
@@ -182,10 +187,12 @@ impl<I: Index> Process<I> {
         Ok(ending)
     }
 
-    /// C11: after a break in the host's clock, it goes on under a new name.
+    /// C11, Q5: after a break in the host's clock or the witnesses', it goes on under a new name.
     fn watch_host(&mut self, env: &mut Env, host: &Host) {
         // The real driver carries out every effect before it looks again. This one may be paused first.
-        if self.old_name.is_none() && self.rounds.has_break(env, host, &self.region) {
+        let is_lost = self.replica.has_lost_witnesses();
+        if self.old_name.is_none() && (is_lost || self.rounds.has_break(env, host, &self.region)) {
+            env.tally.add(Count::NewNamesForLostWitnesses, is_lost.into());
             self.incarnation = self.holds.mark(new_incarnation(env, host));
             self.old_name = Some(self.replica.rename(host.clock.read(env.now), self.incarnation));
         }
@@ -213,6 +220,7 @@ impl<I: Index> Process<I> {
 
     fn next_tick(&self, env: &Env, host: &Host) -> Time {
         let wake = self.rounds.next_wake().into_iter().fold(self.replica.next_tick(), Moment::min);
+        let wake = if host.has_witnesses { wake.min(self.readings_due) } else { wake };
         host.clock.reaches(wake).max(env.now + ms(1) / 10)
     }
 
@@ -256,6 +264,9 @@ impl<I: Index> Process<I> {
     fn work(&mut self, env: &mut Env, host: &mut Host) -> Result<Option<Ending>, Violation> {
         loop {
             let Some(effect) = self.replica.next_effect() else {
+                if host.has_witnesses {
+                    self.region.warrant.set(self.replica.warrant());
+                }
                 if let Some(old) = self.old_name.take() {
                     self.dials
                         .wanted()

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use inforce_index::machine::HostAnchor;
+use inforce_protocol::witness::Warrant;
 use inforce_protocol::{Incarnation, Moment};
 
 use crate::env::Env;
@@ -22,6 +23,8 @@ pub(super) struct Region {
     pub(super) confirmed: Cell<u64>,
     /// C11.
     pub(super) anchor: Cell<Option<HostAnchor>>,
+    /// Q2.
+    pub(super) warrant: Cell<Warrant>,
     /// What its cache has heard, and has had the time to act on.
     pub(super) knows: Cell<Knowledge>,
 }
@@ -35,6 +38,7 @@ impl Region {
             round: Cell::default(),
             confirmed: Cell::default(),
             anchor: Cell::default(),
+            warrant: Cell::default(),
             knows: Cell::new(knows),
         }
     }
@@ -51,6 +55,7 @@ impl Region {
         self.round.set(copy.round.get());
         self.confirmed.set(copy.confirmed.get());
         self.anchor.set(copy.anchor.get());
+        self.warrant.set(copy.warrant.get());
         self.knows.set(copy.knows.get());
     }
 

@@ -15,7 +15,7 @@ const WRITING: Time = ms(1_000);
 impl Plan {
     pub(super) fn with_holds(self) -> Self {
         let weather = Weather { loss: 0.0, duplication: 0.0, straggling: 0.0, ..self.weather };
-        Self { weather, restored: false, recovers_idle: false, ..self }
+        Self { weather, has_holds: true, restored: false, recovers_idle: false, ..self }
     }
 }
 

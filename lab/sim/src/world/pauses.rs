@@ -200,7 +200,7 @@ impl<M: Model> World<M> {
         self.servers[guest.0].revert(&mut self.env, image, (!moves_clock).then_some(resumes));
     }
 
-    fn hold_replies(&mut self, guest: ServerId, lanes: &[Lane], span: Duration) {
+    pub(super) fn hold_replies(&mut self, guest: ServerId, lanes: &[Lane], span: Duration) {
         for party in self.parties() {
             for &lane in lanes {
                 let wire = self.env.network.wire(party, Party::Server(guest), lane);
