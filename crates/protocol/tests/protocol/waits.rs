@@ -59,6 +59,18 @@ fn a_silent_cache_delays_one_write_by_25_ms_and_answers_again_as_soon_as_it_has_
 }
 
 #[test]
+fn a_cache_that_falls_silent_in_a_stream_of_writes_costs_one_lease_and_no_round_more() {
+    for phase in 0..10 {
+        let mut world = fleet(600);
+        world.keep_writing(ms(1), ms(100 + phase));
+        let lease = world.caches[0].replica.lease();
+        world.freeze([At::Cache(0)]);
+        let wait = world.keep_writing(ms(1), ms(100));
+        assert!(wait <= lease + PROMPT, "{wait:?} for a lease of {lease:?}");
+    }
+}
+
+#[test]
 fn a_cache_that_leaves_delays_nothing() {
     let mut world = fleet(2);
     world.tell_cache(0, |replica, _| replica.leave());

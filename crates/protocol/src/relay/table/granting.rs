@@ -140,6 +140,12 @@ impl Table {
         // A cache that is sent no more ranges may have fallen silent, and writes are waiting for it.
         let is_stuck = self.trusts_clock && offered.is_some() && !is_free;
         let asked = asked.map(|it| if is_stuck { it.without_unused_time(now.raw) } else { it });
+        // P1: a lease demands the small ranges that travel with it. Unless the relay trusts its clock,
+        // that would gain nothing, since the lease has been on record from its request (T10).
+        let is_small = link.subscription.as_ref().is_some_and(|it| !it.is_new)
+            && last.applied >= self.news.bulk_upto;
+        let is_demanded = is_free && is_small && !out_of_order && self.trusts_clock;
+        let asked = asked.map(|it| if is_demanded { Asked { floor: end, ..it } } else { it });
         let is_served = self.caches.book[last.row].about.left_at.is_none();
         let grant = asked.filter(|_| is_served).map(|asked| self.grant(now, &last, &asked));
         let floor = grant.and_then(|it| it.lease).map(|lease| lease.floor.position);
