@@ -18,6 +18,7 @@ use inforce_worker::{
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::api::{Api, Caller, Shared};
+use crate::replies::ready;
 
 pub(crate) const CHECK: &str = "check";
 pub(crate) const FALLBACK: &str = "fallback";
@@ -27,6 +28,9 @@ pub(crate) const MAX_WAIT: Duration = Duration::from_secs(30);
 /// How long a waiting check sleeps before it looks again: while a renewal is expected, and later.
 const GRACE_POLL: Duration = Duration::from_millis(1);
 pub(crate) const POLL: Duration = Duration::from_millis(16);
+
+/// How often a check that waits for a round looks whether late replies have proved it.
+const ROUND_POLL: Duration = Duration::from_millis(4);
 
 /// Check whether a subject may do an action to a resource
 #[utoipa::path(
@@ -202,9 +206,13 @@ impl Api {
             };
             *began = noted;
             if refusal == Refusal::Unconfirmed {
+                if let Some(readiness) = self.cache.readiness(began) {
+                    ready(readiness).await;
+                    continue;
+                }
                 // A new receiver has seen nothing, so a round that was confirmed just now wakes it.
                 let progress = progress.get_or_insert_with(|| self.progress.clone());
-                if let Ok(Err(_stopped)) = timeout(POLL, progress.changed()).await {
+                if let Ok(Err(_stopped)) = timeout(ROUND_POLL, progress.changed()).await {
                     return answer;
                 }
                 continue;

@@ -14,6 +14,7 @@ mod holds;
 mod openfga;
 mod plans;
 mod probe_report;
+mod replies;
 mod routes;
 mod threads;
 

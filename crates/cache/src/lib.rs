@@ -16,6 +16,7 @@ mod lapses;
 mod links;
 mod load;
 mod need;
+mod passes;
 mod records;
 mod region_dir;
 mod rounds;
@@ -38,6 +39,7 @@ pub mod parts {
 
 pub use config::{Config, Layout, Site};
 pub use inforce_index::machine::MachineClock;
+pub use passes::Reach;
 pub use records::board::Board;
 pub use running::{CacheError, Progress, RunningCache};
 pub use upstream::Upstream;

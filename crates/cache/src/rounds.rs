@@ -1,21 +1,24 @@
-//! What a cache does for its checks on a machine whose clock may stop (C10, C11).
+//! What a cache does for its checks on a machine whose clock may stop (C10, C11, Q6).
 //!
-//! It begins a round as soon as a check waits for one and its relay has answered the last, so the
-//! checks that arrive during one round trip share the next. If the host offers its clock, it also
-//! reads that before anything is sent, and most checks then need no round.
+//! It tells the workers whom to ask for their own proofs. For a worker that cannot, because its
+//! datagrams are blocked or it is of release 0.3, it counts rounds, which its renewals confirm. If the
+//! host offers its clock, it also reads that before anything is sent, and most checks then need neither.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
-use inforce_index::machine::{HostAnchor, HostClock, HostWatch, MachineClock, fresh_nonce};
+use inforce_index::machine::{HostAnchor, HostClock, HostWatch, fresh_nonce};
 use inforce_index::{Gate, boottime};
 use inforce_protocol::cache::Replica;
-use inforce_protocol::{ClockTrust, Incarnation, Moment, Round};
+use inforce_protocol::proof::{Contacts, MAX_CONTACTS};
+use inforce_protocol::{ClockTrust, Head, Incarnation, Membership, Moment, RelayId, Round};
 
 use crate::inbox::Door;
+use crate::passes::{Passes, Reach};
 use crate::state::new_incarnation;
+use crate::{Config, Upstream};
 
 /// A round begins this often even if nobody asks, if the cache is awake anyway. It costs no message,
 /// and lets ordinary renewals answer a check whose call was lost.
@@ -56,12 +59,16 @@ pub(crate) struct Rounds {
     current: u64,
     began_at: Moment,
     host: Option<(Arc<dyn HostClock>, HostWatch)>,
+    passes: Passes,
+    /// What was last published, and for which nodes.
+    contacts: Option<(Arc<Membership>, Contacts)>,
+    is_stale: bool,
 }
 
 impl Rounds {
     /// Listens for checks until the region is closed. A steady clock needs no rounds.
     pub(crate) fn start(
-        clock: &MachineClock,
+        Config { clock, dialer, .. }: &Config,
         watch: HostWatch,
         gate: &Gate,
         door: Door,
@@ -69,6 +76,7 @@ impl Rounds {
         if clock.trust() == ClockTrust::Steady {
             return Ok(None);
         }
+        let passes = Passes::new(dialer.clone(), door.clone());
         let awaited = Arc::new(AtomicU64::new(0));
         let told = Arc::clone(&awaited);
         let bell = gate.bell();
@@ -80,7 +88,50 @@ impl Rounds {
         };
         thread::Builder::new().name("inforce-bell".into()).spawn(listen)?;
         let host = clock.host().map(|host| (host, watch));
-        Ok(Some(Self { awaited, served: 0, timed: None, current: 0, began_at: Moment::ZERO, host }))
+        Ok(Some(Self {
+            awaited,
+            served: 0,
+            timed: None,
+            current: 0,
+            began_at: Moment::ZERO,
+            host,
+            passes,
+            contacts: None,
+            is_stale: false,
+        }))
+    }
+
+    /// Names the relays and the nodes that workers are to ask.
+    pub(crate) fn keep_passes(&mut self, from: impl Iterator<Item = Upstream>) {
+        self.passes.keep(&Vec::from_iter(from));
+        self.is_stale = true;
+    }
+
+    /// Has the passes of revoked certificates withdrawn, and says who answers.
+    pub(crate) fn review_passes(&mut self) -> Vec<(RelayId, Reach)> {
+        self.is_stale = true;
+        self.passes.reach()
+    }
+
+    /// Q6d: call it before each effect, with the replica's [provable](Replica::provable) head.
+    pub(crate) fn publish_contacts(&mut self, gate: &Gate, head: Option<&Head>) {
+        let Some(head) = head else {
+            self.contacts.take().inspect(|_| gate.set_contacts(&Contacts::default()));
+            return;
+        };
+        let is_current = self.contacts.as_ref().is_some_and(|(membership, contacts)| {
+            contacts.era == head.history.mark().hash && Arc::ptr_eq(membership, &head.membership)
+        });
+        if is_current && !self.is_stale && !self.passes.have_changed() {
+            return;
+        }
+        let kept = self.contacts.take().filter(|_| is_current);
+        let mut contacts = kept.map_or_else(|| Contacts::at(head), |(_, contacts)| contacts);
+        let found = self.passes.contacts(&head.membership.roster).into_iter();
+        contacts.list = found.map(|(_, contact)| contact).take(MAX_CONTACTS).collect();
+        gate.set_contacts(&contacts);
+        self.contacts = Some((Arc::clone(&head.membership), contacts));
+        self.is_stale = false;
     }
 
     /// How long checks have waited for `round`, which is now confirmed, if any have.

@@ -10,10 +10,10 @@ use tokio::runtime::Builder;
 use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use crate::Config;
 use crate::holds::Desk;
 use crate::records::board::{self, Board};
 use crate::supervisor::Supervisor;
+use crate::{Config, Reach};
 
 /// Idle threads for bursts, snapshots and checkpoints exit soon: a machine may run many caches.
 const SPARE_THREAD_KEEP_ALIVE: Duration = Duration::from_millis(200);
@@ -57,6 +57,8 @@ pub struct Progress {
     pub round_trips: u64,
     /// How long the last of those took.
     pub last_round_trip: Duration,
+    /// Which relays and nodes answer its workers' datagrams (Q6). With a steady clock, none is asked.
+    pub reach: Vec<(RelayId, Reach)>,
     /// The size of the region.
     pub region_bytes: u64,
 }

@@ -5,7 +5,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
 use inforce_protocol::node::{Grantor, OwnHistory, SURVEY_EVERY};
+use inforce_protocol::proof::Basis;
 use inforce_protocol::{
     CacheView, Moment, NodeHolds, NodeName, Origin, RelayId, SignedRecord, SiteName, Vouch,
 };
@@ -66,6 +68,8 @@ pub(crate) struct Surveys {
 /// One grantor, shared by all the uplinks of its relays.
 pub struct Granting {
     pub(crate) grantor: Mutex<Grantor>,
+    /// Beside the lock, so that no vouch waits for a thread that answers a worker.
+    basis: ArcSwapOption<Basis>,
     cluster: Arc<dyn Cluster>,
     /// What every uplink passes on unasked.
     pub(crate) notices: watch::Sender<Notices>,
@@ -78,6 +82,7 @@ impl Granting {
         let grantor = Mutex::new(Grantor::new(clock::now(), name));
         Self {
             grantor,
+            basis: ArcSwapOption::empty(),
             cluster,
             notices: watch::Sender::default(),
             surveys: watch::Sender::default(),
@@ -96,6 +101,10 @@ impl Granting {
         let now = clock::now();
         let result = change(&mut grantor, now);
         let vouch = grantor.vouch(now);
+        let basis = grantor.basis();
+        if basis != self.basis() {
+            self.basis.store(basis.map(Arc::new));
+        }
         if let Some(news) = grantor.holds_news() {
             self.cluster.holds(news);
         }
@@ -104,6 +113,11 @@ impl Granting {
             self.cluster.vouch(vouch);
         }
         result
+    }
+
+    /// Q6a: what the node may state to a worker, by [`clock::now`]. It covers every vouch that has left.
+    pub fn basis(&self) -> Option<Basis> {
+        self.basis.load().as_deref().copied()
     }
 
     /// Whether the grantor has got over its start (N4).
@@ -120,7 +134,7 @@ impl Granting {
 
     /// Shows the records of `history` to every relay, now and on each new link (H1).
     pub fn show(&self, history: OwnHistory) {
-        self.grantor.lock().set_serves_caches(history.serves_caches());
+        self.update(|grantor, _| grantor.set_serves_caches(history.serves_caches()));
         self.notices.send_modify(|it| it.history = history);
     }
 

@@ -20,6 +20,7 @@
 //! | `lifetime` | how any number of edges are staged in pieces, and change at one position |
 //! | `scoping` | what a server holds that has only some of the stores |
 //! | [`machine`] | whether the machine can be paused, and its host's clock |
+//! | `proof` | how a worker on such a machine asks whether the region is current |
 //! | [`people`] | which subjects are spellings of one person |
 //! | `walk` | following a relation to its end, through cycles |
 //! | `decide` | what the edges mean: groups, roles, parents and suspension |
@@ -45,6 +46,7 @@ mod lifetime;
 mod lookahead;
 pub mod machine;
 pub mod people;
+mod proof;
 mod reader;
 mod region;
 pub mod relate;
@@ -58,7 +60,7 @@ mod watchlist;
 mod write;
 mod writer;
 
-pub use began::Began;
+pub use began::{Began, Proof};
 pub use bell::Bell;
 pub use decide::{Question, Verdict};
 pub use delta::Delta;
@@ -72,6 +74,7 @@ pub use halt::{Halt, Halted, Metered};
 pub use inforce_protocol::Reason;
 pub use lens::{Concern, Lens, Observer, Read};
 pub use lifetime::Lifetime;
+pub use proof::Readiness;
 pub use reader::Reader;
 #[cfg(target_os = "linux")]
 pub use region::custody::check_place;

@@ -10,6 +10,7 @@ mod hypervisor;
 mod nonce;
 mod vmclock;
 
+use std::io;
 use std::sync::Arc;
 
 use inforce_protocol::{ClockSetting, ClockTrust};
@@ -19,6 +20,12 @@ pub use self::host_watch::{HostAnchor, HostWatch};
 pub use self::hypervisor::hypervisor;
 pub use self::nonce::fresh_nonce;
 pub use self::vmclock::VmClock;
+use crate::region::clock::Clock;
+
+/// A digest of the id that the kernel has drawn for this boot. Containers on one machine share it.
+pub fn boot_id() -> io::Result<u64> {
+    Ok(Clock::of_this_process()?.boot)
+}
 
 /// The clock that a member of the cluster goes by.
 #[derive(Clone, Debug)]

@@ -23,7 +23,7 @@ use std::ops::Range;
 use inforce_protocol::{Incarnation, Origin};
 
 use self::clock::Clock;
-use self::header::{HEADER_WORDS, Header, Label};
+use self::header::{HEADER_WORDS, Header, Label, RESERVED_WORDS};
 use self::mapping::{Access, Mapping};
 use self::word::{Word, before_reuse};
 use crate::error::Damaged;
@@ -60,7 +60,7 @@ impl Region {
         };
         let label = Label { clock, file, origin, incarnation, hash_key };
         let region = Self { label, mapping };
-        region.grow(HEADER_WORDS)?;
+        region.grow(RESERVED_WORDS)?;
         region.header()?.initialize(&label);
         Ok(region)
     }

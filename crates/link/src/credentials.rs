@@ -5,6 +5,7 @@ mod files;
 mod peers;
 pub(crate) mod proof;
 mod signature;
+mod tenure;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -25,6 +26,7 @@ pub use self::files::{CA_FILE, CERT_FILE, CRL_FILE, CredentialsError, KEY_FILE, 
 use self::peers::{Peer, Peers};
 use self::proof::{Proven, Spent};
 pub use self::signature::{BadSignature, Signature, Signers};
+pub use self::tenure::Tenure;
 use crate::quota::Slot;
 use crate::reloader::RECHECK_INTERVAL;
 use crate::{Certificate, Identity, LinkError, Purpose, Reloader};

@@ -1,15 +1,25 @@
 //! The formats of links, and of what caches and nodes say on them, held to their golden file.
 
 use inforce_golden::Golden;
+use inforce_protocol::proof::{Issued, Pass, Reading, Reply, Statement, Weight};
 use inforce_protocol::sharing::{Digests, Fallback, Offer, Source, Ticket};
 use inforce_protocol::{
-    Foundings, FromFeeder, FromNode, FromRelay, Head, RecordRequest, ToFeeder, ToNode, ToRelay,
-    Version,
+    Foundings, FromFeeder, FromNode, FromRelay, Head, Mark, Moment, Origin, Position,
+    RecordRequest, ToFeeder, ToNode, ToRelay, Version,
 };
 
 use crate::chunk::Chunk;
 use crate::handshake::Verdict;
 use crate::{Frame, Purpose};
+
+const PASS: Pass = Pass { ticket: 7, key: [3; 16] };
+
+fn reply() -> Reply {
+    let floor = Mark { position: Position(5), hash: 6 };
+    let statement = Statement { origin: Origin(4), floor, unix_ms: 8, weight: Weight::Vote };
+    let reading = Reading { start: 1, boot: 2, at: Moment(3) };
+    Reply { nonce: 9, reading, statement: Some(statement) }
+}
 
 #[test]
 fn links() {
@@ -25,5 +35,8 @@ fn links() {
         .shape::<(Head, Vec<crate::NodeAddress>)>("the start of a checkpoint")
         .shape::<RecordRequest>("a link for founding records")
         .shape::<(Foundings, Vec<crate::NodeAddress>)>("a cache's founding records")
+        .shape::<Issued>("a link for passes")
+        .bytes("a request for a proof", &PASS.request(9))
+        .bytes("its reply", &PASS.reply(&reply()))
         .check("link");
 }

@@ -39,7 +39,7 @@ pub use budget::FileBudget;
 pub use certificate::{Certificate, MAY_HOLD, SCOPED_NAME};
 pub use credentials::{
     BadSignature, CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE,
-    RevertDetector, Signature, Signers, read_revoked,
+    RevertDetector, Signature, Signers, Tenure, read_revoked,
 };
 pub use error::LinkError;
 pub use frame::Frame;

@@ -3,7 +3,7 @@
 //! A link drives rustls itself, because a timeout must be able to cancel a send without tearing a
 //! frame, and a frame that is sent to 1,000 slow peers must not be encrypted ahead for each.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::credentials::Admission;
+use crate::credentials::{Admission, Tenure};
 use crate::{Certificate, Frame, LinkError, Purpose, Receiver, Sender, UnderWay, Wire, socket};
 
 /// The TLS state that a link's halves share. Neither holds it while waiting.
@@ -85,6 +85,16 @@ impl Link {
     /// What the other end has proved.
     pub fn peer_certificate(&self) -> &Certificate {
         self.receiver.admission.certificate()
+    }
+
+    /// Tells whether the other end has been revoked, even after the link has ended.
+    pub fn peer_tenure(&self) -> Tenure {
+        Tenure::of(&self.receiver.admission)
+    }
+
+    /// The address that the other end was reached at, or has come from.
+    pub fn peer_address(&self) -> Result<SocketAddr, LinkError> {
+        Ok(self.receiver.socket.peer_addr()?)
     }
 
     /// The newest version that both ends speak. Nothing of a later one may be sent.

@@ -52,11 +52,13 @@ pub enum Purpose {
     Enrol,
     /// Founding records, from anybody to a node.
     Records,
+    /// The key with which a server's workers ask a node or a relay by datagram (Q6).
+    Pass,
 }
 
 impl Purpose {
     /// Every purpose.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Raft,
         Self::Operate,
         Self::Vouch,
@@ -69,6 +71,7 @@ impl Purpose {
         Self::Share,
         Self::Enrol,
         Self::Records,
+        Self::Pass,
     ];
 
     /// Whether `dialer` may open a link for this purpose.
@@ -78,7 +81,7 @@ impl Purpose {
             Self::Operate | Self::AuditUpload => {
                 matches!(dialer, Identity::Node(_) | Identity::Operator(_))
             }
-            Self::Lease | Self::Share => matches!(dialer, Identity::Cache(_)),
+            Self::Lease | Self::Share | Self::Pass => matches!(dialer, Identity::Cache(_)),
             Self::Feed => matches!(dialer, Identity::Cache(_) | Identity::Relay { .. }),
             Self::Uplink | Self::Follow => {
                 matches!(dialer, Identity::Node(_) | Identity::Relay { .. })
@@ -99,7 +102,7 @@ impl Purpose {
             (Self::Share, _) if accepted => MAX_SHARED_FRAME_BYTES,
             (Self::Enrol, _) => MAX_ENROL_FRAME_BYTES,
             (Self::Records, _) => MAX_RECORDS_FRAME_BYTES,
-            (Self::Share, _) | (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
+            (Self::Share | Self::Pass, _) | (_, Identity::Cache(_)) => MAX_CACHE_FRAME_BYTES,
             (Self::Feed | Self::Follow, Identity::Relay { .. }) if !accepted => {
                 MAX_CACHE_FRAME_BYTES
             }
@@ -146,6 +149,7 @@ impl fmt::Display for Purpose {
             Self::Share => "share",
             Self::Enrol => "enrol",
             Self::Records => "records",
+            Self::Pass => "pass",
         })
     }
 }

@@ -25,6 +25,7 @@ fn shapes() {
         .shape::<gossip::Missing>("what follows gossip")
         .shape::<gossip::Answer>("the answer to gossip")
         .shape::<(Edition, Command, Request, Vec<Safeguard>)>("a log entry")
+        .shape::<crate::leases::statements::Floor>("what follows that answer")
         .shape::<(Result<Outcome, Refusal>, Answer)>("the reply to an entry")
         .shape::<(Snapshot, Additions, ThirdAdditions)>("the end of a snapshot")
         .shape::<FourthAdditions>("what follows that from version 13 on")

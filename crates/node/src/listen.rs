@@ -77,6 +77,7 @@ async fn greet(
         (Purpose::Follow, _) => served.relays.clone().serve_follower(link),
         (Purpose::Feed | Purpose::Share, _) => served.relays.lend_snapshot(purpose, link).await?,
         (Purpose::Lease, Identity::Cache(server)) => served.relay.serve_cache(server, link)?,
+        (Purpose::Pass, _) => served.relay.issue_pass(link).await?,
         (Purpose::Lease | Purpose::Vouch, identity) => {
             return Err(LinkError::Forbidden { identity: identity.into(), purpose });
         }

@@ -20,6 +20,8 @@ mod timeline;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
 use inforce_index::boottime;
@@ -52,6 +54,7 @@ pub(crate) struct Pauses {
     outside: Mutex<Outside>,
     /// When a pause was noticed that no old link is yet known to have outlasted.
     suspect_since: Mutex<Option<Moment>>,
+    is_suspect: AtomicBool,
     pub(crate) peer_clocks: PeerClocks,
     silences: Mutex<Silences>,
     /// Cancelled once a revert cannot be ruled out any more.
@@ -70,6 +73,7 @@ impl Pauses {
             peer_clocks: PeerClocks::new(!matches!(clock, MachineClock::Steady)),
             silences: Mutex::default(),
             suspect_since: Mutex::default(),
+            is_suspect: AtomicBool::new(false),
             reverted: CancellationToken::new(),
             wall_clock,
         }
@@ -133,6 +137,11 @@ impl Pauses {
         since.is_some_and(|it| !self.since(it)) && !self.reverted.is_cancelled()
     }
 
+    /// Whether the last look has left open that this machine was reverted.
+    pub(crate) fn is_suspect(&self) -> bool {
+        self.is_suspect.load(Acquire)
+    }
+
     /// Notes a `peer`'s answer to a [`Ping`].
     pub(crate) fn hear(&self, peer: NodeName, pong: Pong) {
         self.peer_clocks.hear(peer, pong, boottime(), |hidden| {
@@ -164,6 +173,7 @@ impl Pauses {
         if suspect_since.is_some_and(|since| called > since + OLD_LINKS_TIMEOUT) {
             self.reverted.cancel();
         }
+        self.is_suspect.store(suspect_since.is_some() || self.reverted.is_cancelled(), Release);
         outside.shows_short_pauses()
     }
 

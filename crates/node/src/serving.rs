@@ -53,6 +53,7 @@ pub(crate) fn start(
     let lender = Arc::new(Lender::new(Snapshots::new(pin), terms.caches_per_server));
     let granting = Arc::clone(&leases.granting);
     let threads = (available_parallelism().map_or(1, usize::from) / 2).min(MOST_RELAY_THREADS);
+    let stating = Arc::clone(leases);
     let relay = Relay::start(inforce_relay::Config {
         dialer: dialer.clone(),
         nodes: Vec::new(),
@@ -60,6 +61,7 @@ pub(crate) fn start(
             name: leases.name,
             granting: granting.clone(),
             feed: feed.clone(),
+            state: Arc::new(move || stating.statement()),
         }),
         clock: MachineClock::of(terms.clock).trust(),
         longest_lease: terms.longest_lease,

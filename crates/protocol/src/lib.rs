@@ -14,6 +14,7 @@ pub mod cache;
 pub mod node;
 pub mod notice;
 pub mod policy;
+pub mod proof;
 pub mod relay;
 pub mod witness;
 

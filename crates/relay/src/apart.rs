@@ -91,6 +91,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
         lender: Arc::new(Lender::new(Snapshots::new(move || pinned.pin()), caches_per_server)),
         runtimes: Runtimes { leases: runtime("leases")?, feeds: runtime("feeds")? },
     })?;
+    relay.answer_workers(listen)?;
     tokio::spawn(past::keep_fetching(relay.clone()));
     tokio::spawn(region.clone().keep_up(relay.clone()));
     http.map(|listener| tokio::spawn(health::serve(listener, relay.clone(), region.clone())));
@@ -138,6 +139,7 @@ async fn greet(relay: &Arc<Relay>, region: &Region, arrival: Arrival) -> Result<
             }
             relay.lender.serve(purpose, link, records, || region.scopes_to_lend_by(relay)).await
         }
+        (Purpose::Pass, _) => relay.issue_pass(link).await,
         (Purpose::Records, Identity::Cache(_)) => take_records(relay, link).await,
         (_, identity) => Err(LinkError::Forbidden { identity: identity.into(), purpose }),
     }

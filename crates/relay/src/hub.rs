@@ -60,6 +60,7 @@ impl Relay {
         // The relay's own node answers at once, and each answer is an event too.
         while {
             hub.upstream.tick(boottime(), fresh_nonce);
+            self.responder.publish(hub.upstream.basis());
             let mut is_answered = false;
             while let Some(effect) = hub.upstream.next_effect() {
                 is_answered |= self.carry_out(hub, effect);

@@ -12,6 +12,7 @@ mod own_node;
 mod past;
 mod recipient;
 mod relay;
+mod responder;
 mod turns;
 mod versions;
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use inforce_feed::{Feed, Gone, Granting, PART_BYTES, Uplink};
 use inforce_index::boottime;
+use inforce_protocol::proof::Statement;
 use inforce_protocol::relay::Upstream;
 use inforce_protocol::{FromNode, NodeName, Origin, Position, RelayId, ToFeeder, ToNode};
 use tokio::sync::watch;
@@ -25,6 +26,8 @@ pub struct OwnNode {
     pub granting: Arc<Granting>,
     /// Its recent log.
     pub feed: Arc<Feed>,
+    /// What it states to a worker now (Q6).
+    pub state: Arc<dyn Fn() -> Option<Statement> + Send + Sync>,
 }
 
 /// What an uplink and a link for ranges would keep.

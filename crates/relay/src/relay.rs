@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::hub::Hub;
 use crate::past::Past;
+use crate::responder::Responder;
 use crate::turns::{self, Mail, Mailbox};
 use crate::{OwnNode, node_links, own_node};
 
@@ -69,6 +70,7 @@ pub struct Relay {
     pub(crate) runtimes: Runtimes,
     pub(crate) hub: Mutex<Hub>,
     pub(crate) past: Past,
+    pub(crate) responder: Responder,
     pub(crate) mailboxes: Box<[Mailbox]>,
     pub(crate) members: watch::Sender<Arc<Membership>>,
     /// Wakes the task that keeps time, when the next tick has come forward.
@@ -105,6 +107,7 @@ impl Relay {
             seeds: nodes,
             hub: Mutex::new(Hub::new(upstream, own_node.as_ref())),
             past: Past::new(own_node.as_ref()),
+            responder: Responder::new()?,
             own_node,
             lender,
             runtimes,

@@ -1,6 +1,7 @@
 //! A worker's handle on its server's cache, which outlives any one agent.
 
 mod plans;
+mod proofs;
 mod refused;
 
 use std::path::PathBuf;

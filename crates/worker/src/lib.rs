@@ -15,7 +15,8 @@
 //! A check that starts after a change was acknowledged reflects that change, or is refused. It
 //! reads memory that the server's agent keeps, and uses no socket, no lock and no allocation.
 //! If the cache's lease has only just lapsed, the check waits for the renewal: see [`Wait`].
-//! On a virtual machine that trusts no clock, each check waits for a round trip to its relay.
+//! On a virtual machine that trusts no clock, each check asks the nodes or a relay by datagram.
+//! The checks of one request can share that round trip: see [`Cache::prove`].
 //! With the feature `fallback`, `Cache::with_fallback` names other agents to ask before that.
 //! With the feature `conditions`, a model's conditions are evaluated. That allocates.
 //! With the feature `holds`, `Holds` ends open sessions before a revocation returns.
@@ -52,7 +53,9 @@ pub use holds::{Hold, HoldError, Holds, Revocation, Terms};
 pub use inforce_cache::Site;
 pub use inforce_decisions::flush_all as flush_decision_logs;
 pub use inforce_index::relate::{Scope, Unanswerable};
-pub use inforce_index::{Began, FilterQuestion, MAX_NAME_BYTES, OpenError, Question, Reason};
+pub use inforce_index::{
+    Began, FilterQuestion, MAX_NAME_BYTES, OpenError, Proof, Question, Readiness, Reason,
+};
 pub use inforce_model::{Context, ContextualTuple, Given, Links, TupleCondition, filter};
 pub use inforce_protocol::{
     ClockSetting, ClockTrust, GRACE_PERIOD, LeaseLength, NodeAddress, Position, Token,

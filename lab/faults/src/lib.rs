@@ -2,6 +2,7 @@
 //!
 //! This crate knows how to inject a fault. Each caller decides when, and into which victim.
 
+mod datagrams;
 pub mod disk;
 mod guest;
 mod hoarder;
@@ -11,6 +12,7 @@ mod process;
 mod proxy;
 mod throttle;
 
+pub use datagrams::Datagrams;
 pub use disk::{DiskFault, Wipe};
 pub use guest::{Guest, GuestConfig};
 pub use hoarder::{Hoarder, Unread};

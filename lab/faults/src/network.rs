@@ -9,7 +9,7 @@ use inforce_link::Purpose;
 use inforce_local::Router;
 use parking_lot::Mutex;
 
-use crate::{Flow, Line, Proxy};
+use crate::{Datagrams, Flow, Line, Proxy};
 
 /// The links of those members that were configured as proxied.
 ///
@@ -19,6 +19,7 @@ use crate::{Flow, Line, Proxy};
 pub struct Network {
     paths: Mutex<Vec<Path>>,
     lines: Mutex<HashMap<String, Arc<Line>>>,
+    datagrams: Mutex<Datagrams>,
 }
 
 /// The connections that one member dials to another.
@@ -35,6 +36,7 @@ impl Router for Network {
         let is_shared = |line| lines.get(listener).is_some_and(|it| Arc::ptr_eq(it, line));
         let line = lines.get(dialer).filter(|line| !is_shared(line)).cloned();
         let proxy = Proxy::over(line.unwrap_or_default(), to)?;
+        proxy.set_datagrams(*self.datagrams.lock());
         let address = proxy.address();
         self.paths.lock().push(Path { dialer: dialer.into(), listener: listener.into(), proxy });
         Ok(address)
@@ -60,6 +62,12 @@ impl Network {
     /// Cuts the links of these `purposes` everywhere, and heals those of all others.
     pub fn block(&self, purposes: &[Purpose]) {
         self.paths.lock().iter().for_each(|path| path.proxy.block(purposes));
+    }
+
+    /// Sets what becomes of datagrams everywhere, on later routes too. Healing leaves that as it is.
+    pub fn set_datagrams(&self, datagrams: Datagrams) {
+        *self.datagrams.lock() = datagrams;
+        self.paths.lock().iter().for_each(|path| path.proxy.set_datagrams(datagrams));
     }
 
     /// Sets what becomes of the bytes that `from` sends to `to`, whichever of them dialed.

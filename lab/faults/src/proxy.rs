@@ -1,4 +1,5 @@
-//! A TCP proxy that delays, cuts and resets, for network faults without root.
+//! A proxy that delays, cuts and resets, for network faults without root. It carries TCP here, and
+//! [datagrams](crate::datagrams) on the UDP port of the same number.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -9,12 +10,13 @@ use std::time::Duration;
 use inforce_link::Purpose;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
+use crate::datagrams::{self, Datagrams};
 use crate::line::{Line, Wire};
 
 const CHUNK_BYTES: usize = 32 << 10;
@@ -59,16 +61,17 @@ pub enum Flow {
 pub struct Proxy {
     address: SocketAddr,
     controls: Controls,
-    task: AbortHandle,
+    tasks: [AbortHandle; 2],
 }
 
 #[derive(Clone, Debug, Default)]
-struct Controls {
-    forward: watch::Sender<Flow>,
-    back: watch::Sender<Flow>,
+pub(crate) struct Controls {
+    pub(crate) forward: watch::Sender<Flow>,
+    pub(crate) back: watch::Sender<Flow>,
+    pub(crate) datagrams: watch::Sender<Datagrams>,
     blocked: watch::Sender<Vec<Purpose>>,
     resets: watch::Sender<()>,
-    line: Arc<Line>,
+    pub(crate) line: Arc<Line>,
 }
 
 impl Proxy {
@@ -80,13 +83,14 @@ impl Proxy {
     /// The same, for dialers at the far end of `line`.
     pub fn over(line: Arc<Line>, target: SocketAddr) -> io::Result<Self> {
         let _runtime = RUNTIME.enter();
-        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        listener.set_nonblocking(true)?;
+        let (listener, socket) = bind_both()?;
         let address = listener.local_addr()?;
         let controls = Controls { line, ..Controls::default() };
-        let task =
-            RUNTIME.spawn(accept(TcpListener::from_std(listener)?, target, controls.clone()));
-        Ok(Self { address, controls, task: task.abort_handle() })
+        let tasks = [
+            RUNTIME.spawn(accept(listener, target, controls.clone())),
+            RUNTIME.spawn(datagrams::forward(socket, target, controls.clone())),
+        ];
+        Ok(Self { address, controls, tasks: tasks.map(|it| it.abort_handle()) })
     }
 
     /// Where to dial.
@@ -102,6 +106,11 @@ impl Proxy {
     /// Sets the direction from the target to the dialer.
     pub fn set_back(&self, flow: Flow) {
         self.controls.back.send_replace(flow);
+    }
+
+    /// Sets what becomes of datagrams in both directions, besides their flow.
+    pub fn set_datagrams(&self, datagrams: Datagrams) {
+        self.controls.datagrams.send_replace(datagrams);
     }
 
     /// Cuts both directions of the links that have one of these `purposes`, and of no others.
@@ -123,7 +132,21 @@ impl Proxy {
 
 impl Drop for Proxy {
     fn drop(&mut self) {
-        self.task.abort();
+        self.tasks.iter().for_each(AbortHandle::abort);
+    }
+}
+
+/// A TCP port and a UDP port that have the same number.
+fn bind_both() -> io::Result<(TcpListener, UdpSocket)> {
+    loop {
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let socket = match std::net::UdpSocket::bind(listener.local_addr()?) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => continue,
+            socket => socket?,
+        };
+        listener.set_nonblocking(true)?;
+        socket.set_nonblocking(true)?;
+        return Ok((TcpListener::from_std(listener)?, UdpSocket::from_std(socket)?));
     }
 }
 

@@ -69,11 +69,8 @@ async fn a_lease_from_before_a_check_does_not_answer_it() {
     assert_eq!(worker.check(&reader("ana")).await, Refused);
 }
 
-/// The worker could ask the nodes for itself, since nothing has changed. But its round trip passes through
-/// the agent and a relay, which is 6 hops in place of 2.
 #[tokio::test]
-#[should_panic(expected = "the check needed its agent")]
-async fn known_issue_a_check_without_a_clock_needs_its_agent_to_make_the_round_trip() {
+async fn a_check_without_a_clock_needs_no_agent_to_make_the_round_trip() {
     let cluster = Cluster::start_with(|config| {
         config.servers = 1;
         config.clock = Some(ClockSetting::None);

@@ -4,6 +4,7 @@
 
 use std::fs::{File, Metadata};
 use std::io;
+use std::net::UdpSocket;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::LazyLock;
@@ -88,6 +89,10 @@ pub(crate) fn unforked_mark() -> usize {
 }
 
 pub(crate) fn wait(_: &AtomicU32, _: u32, timeout: Duration) {
+    std::thread::sleep(timeout.min(POLL));
+}
+
+pub(crate) fn await_datagram(_: &UdpSocket, timeout: Duration) {
     std::thread::sleep(timeout.min(POLL));
 }
 

@@ -3,6 +3,7 @@
 use std::ffi::{OsString, c_int};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, Read};
+use std::net::UdpSocket;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use inforce_protocol::Moment;
 use memmap2::{Advice, MmapRaw};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{
     AtFlags, CWD, FallocateFlags, MemfdFlags, Mode, OFlags, fallocate, linkat, memfd_create,
 };
@@ -194,6 +196,11 @@ pub(crate) fn unforked_mark() -> usize {
 
 pub(crate) fn wait(word: &AtomicU32, seen: u32, timeout: Duration) {
     futex::wait(word, futex::Flags::empty(), seen, timeout.try_into().ok().as_ref()).ok();
+}
+
+/// Sleeps until `socket` is readable, or for `timeout`. It may return early.
+pub(crate) fn await_datagram(socket: &UdpSocket, timeout: Duration) {
+    poll(&mut [PollFd::new(socket, PollFlags::IN)], timeout.try_into().ok().as_ref()).ok();
 }
 
 pub(crate) fn wake(word: &AtomicU32) {

@@ -10,7 +10,7 @@ use super::bitmap::Bitmap;
 use crate::WriteError;
 use crate::layout::block::{self, Kind};
 use crate::layout::tables::Extent;
-use crate::region::header::HEADER_WORDS;
+use crate::region::header::RESERVED_WORDS;
 use crate::region::{Address, Region};
 
 /// A sweep starts over once this fraction of the region has been freed since it last did.
@@ -94,7 +94,7 @@ impl Heap {
     /// [backed](Region::back) before it is touched.
     pub(super) fn reserve(&mut self, region: &Region, words: usize) -> Result<Extent, WriteError> {
         if self.words() == 0 {
-            self.grow(region, HEADER_WORDS)?;
+            self.grow(region, RESERVED_WORDS)?;
         }
         let at = self.words();
         let end = (at + words).next_multiple_of(MIN_GROWTH_WORDS);
@@ -119,7 +119,7 @@ impl Heap {
         region.grow(after)?;
         self.used.grow(after);
         if before == 0 {
-            self.used.flip(0..HEADER_WORDS);
+            self.used.flip(0..RESERVED_WORDS);
         }
         Ok(())
     }

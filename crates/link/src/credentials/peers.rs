@@ -19,7 +19,7 @@ pub(super) struct Peer {
     pub(super) version: Version,
     pub(super) revoked: Arc<CancellationToken>,
     /// Revoking any of these ends the link: each certificate of the chain.
-    grounds: Vec<CertificateId>,
+    pub(super) grounds: Vec<CertificateId>,
 }
 
 /// A revocation is final: no older snapshot or list takes it back while the process runs.
@@ -72,7 +72,7 @@ impl Peers {
         Ok((certificate, grounds))
     }
 
-    fn bars(&self, certificate: &Certificate, grounds: &[CertificateId]) -> bool {
+    pub(super) fn bars(&self, certificate: &Certificate, grounds: &[CertificateId]) -> bool {
         let lineage = certificate.lineage();
         self.any_is_revoked(grounds) || lineage.is_some_and(|it| !self.is_current(it))
     }

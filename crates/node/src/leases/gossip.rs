@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Leases;
+use super::statements::Floor;
 use super::tally::Finding;
 use crate::pauses::{Ping, Pong};
 use crate::peers::{PEER_TIMEOUT, Service};
@@ -65,7 +66,7 @@ struct Heartbeat {
     leader: Option<NodeName>,
 }
 
-/// What a [`Heartbeat`] asked of one peer.
+/// What a [`Heartbeat`] asked of one peer. A [`Floor`] follows it, except from a node of release 0.3.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Answer {
     echo: Option<Probe>,
@@ -162,9 +163,14 @@ pub(crate) async fn serve_peer(
     leases.cluster.outbox.is_heartbeat_due.notify_one();
     let hear_answers = async {
         loop {
-            let Answer { echo, pong } = receiver.receive().await?;
+            let (Answer { echo, pong }, floor): (_, Floor) =
+                match receiver.version() >= Version::FOURTH {
+                    true => receiver.receive().await?,
+                    false => (receiver.receive().await?, None),
+                };
             if let Some(pong) = pong {
                 leases.peers.pauses.hear(peer, pong);
+                leases.hear_floor(peer, pong.asked(), floor);
             }
             if let Some(probe) = echo {
                 leases.meter.lock().echo(clock::now(), probe);
@@ -244,7 +250,7 @@ async fn hear(
         leases.peers.hear(peer.name, service);
         if probe.is_some() || ping.is_some() {
             let pong = ping.map(|it| leases.peers.pauses.peer_clocks.answer(it));
-            let answer = Answer { echo: probe, pong };
+            let answer = (Answer { echo: probe, pong }, leases.floor_for_peers());
             timeout(PEER_TIMEOUT, link.send(&answer)).await.map_err(|_| LinkError::TimedOut)??;
         }
     }

@@ -36,6 +36,13 @@ pub(crate) struct Pong {
     pub(super) nanos: u64,
 }
 
+impl Pong {
+    /// When the ping was sent, by the clock of the node that gets this.
+    pub(crate) fn asked(self) -> Moment {
+        Moment(self.ping.0)
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct PeerClocks {
     is_needed: bool,

@@ -20,6 +20,7 @@ use super::uplink::Uplink;
 use super::{Effect, Settings};
 use crate::holding::Requests;
 use crate::policy::source::{Share, Sources};
+use crate::proof::Basis;
 use crate::roll_call::RollCall;
 use crate::{
     Fleet, Head, Headcount, Incarnation, Listed, Misfit, Moment, NodeGrant, NodeName, Origin,
@@ -155,6 +156,16 @@ impl Upstream {
     /// How well it could serve at the last tick.
     pub fn readiness(&self, _now: Moment) -> Readiness {
         self.news.readiness
+    }
+
+    /// T1, T2: what it may state to a worker for a whole majority. Publish that after each tick, before
+    /// the effects are carried out, since those may report beyond the last floor (Q6a).
+    pub fn basis(&self) -> Option<Basis> {
+        let News { head, backing, barrier, .. } = &self.news;
+        let history = &head.as_ref().filter(|_| !backing.is_partial)?.history;
+        let floor = history.mark_from(self.reported.max(*barrier).max(backing.timed_floor));
+        let (origin, clock, until) = (history.origin(), backing.clock, backing.until);
+        (until != Moment::ZERO).then_some(Basis { origin, floor, clock, until })
     }
 
     /// Whether it has a link to any node.

@@ -18,9 +18,14 @@ const AIM_BITS: u32 = 15;
 
 /// What a cache said to a call.
 pub(crate) enum Reply {
-    Answered { position: Position, via: Via },
+    Answered {
+        position: Position,
+        via: Via,
+    },
     Refused(String),
     Failed(String),
+    /// The checks of one request were made one by one.
+    Each(Vec<Reply>),
 }
 
 /// A call that has ended.
@@ -69,7 +74,7 @@ impl<'a> Probe<'a> {
         self.tally.shard = shard;
     }
 
-    /// Makes one call of so many `checks`, which was due at `due`. Each counts with the whole call's time.
+    /// Makes one request of so many `checks`, which was due at `due`. Each counts with the whole request's time.
     pub(crate) fn check(
         &mut self,
         due: Moment,
@@ -89,13 +94,16 @@ impl<'a> Probe<'a> {
         let floor = self.history.in_force().max(self.highest);
         let reply = ask(&self.names, &mut self.allowed)?;
         let call = Call { due, began, ended: clock::now(), floor, reply };
-        (0..checks).for_each(|nth| self.count(nth, &call));
+        (0..checks).for_each(|nth| self.count(nth, &call, &call.reply));
         Ok(())
     }
 
     /// Counts the `nth` check of the latest call.
-    fn count(&mut self, nth: usize, call: &Call) {
-        let &Call { due, began, ended, floor, ref reply } = call;
+    fn count(&mut self, nth: usize, call: &Call, reply: &Reply) {
+        if let Reply::Each(replies) = reply {
+            return self.count(nth, call, &replies[nth]);
+        }
+        let &Call { due, began, ended, floor, .. } = call;
         let healthy = ended >= self.tally.mark(Mark::ExcusedUntil);
         if healthy {
             self.tally.add(Count::Healthy, 1);
@@ -119,6 +127,7 @@ impl<'a> Probe<'a> {
             }
             Reply::Refused(reason) => self.refused(reason, healthy, ended),
             Reply::Failed(error) => self.violation(Count::Wrong, error),
+            Reply::Each(_) => unreachable!("it has been taken apart"),
         }
     }
 

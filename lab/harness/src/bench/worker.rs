@@ -6,14 +6,15 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
 use std::time::Duration;
+use std::{slice, thread};
 
 use anyhow::{Context, Result};
 use inforce_link::NodeAddress;
 use inforce_protocol::{Moment, SiteName};
 use inforce_worker::{
-    Answered, Cache, CheckError, Demand, Fallback, PrivateCache, PrivateConfig, Question, Site,
+    Answered, Began, Cache, CheckError, Demand, Fallback, PrivateCache, PrivateConfig, Question,
+    Site,
 };
 use signal_hook::consts::SIGTERM;
 
@@ -45,7 +46,7 @@ pub(crate) struct Args {
     /// Checks a second
     #[arg(long)]
     rate: f64,
-    /// The checks in each call
+    /// The checks in each request, which share one proof
     #[arg(long, default_value_t = 1)]
     checks_per_request: u16,
     /// The time between batches of checks
@@ -127,16 +128,21 @@ fn private_config(args: &Args) -> Result<PrivateConfig> {
     })
 }
 
+/// The checks of a request are calls of their own, which share one proof.
 fn ask(cache: &Cache, names: &[Names], allowed: &mut [bool]) -> Result<Reply> {
-    fn question(names: &Names) -> Question<'_> {
-        Question::new(&names.subject, names.action, &names.resource)
+    if let [only] = names {
+        return ask_one(cache, only, &mut allowed[0], Began::default());
     }
-    let mut ask = |questions: &[Question]| cache.check_many(questions, allowed, Demand::default());
-    let outcome = match names {
-        // A lone check takes too little time to allocate beside it.
-        [only] => ask(&[question(only)]),
-        many => ask(&Vec::from_iter(many.iter().map(question))),
-    };
+    let proof = cache.prove();
+    let each =
+        names.iter().zip(allowed).map(|(it, allowed)| ask_one(cache, it, allowed, proof.began()));
+    each.collect::<Result<_>>().map(Reply::Each)
+}
+
+fn ask_one(cache: &Cache, names: &Names, allowed: &mut bool, mut began: Began) -> Result<Reply> {
+    let question = [Question::new(&names.subject, names.action, &names.resource)];
+    let outcome =
+        cache.conclude(&question, slice::from_mut(allowed), Demand::default(), &mut began);
     Ok(match outcome {
         Ok(Answered { token, via }) => Reply::Answered { position: token.position, via },
         Err(CheckError::NotCurrent(refusal)) => {

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use inforce_api::{CacheState, Status};
 use inforce_checker::history::{self, Event, Fault, Reach};
 use inforce_checker::record::BEFORE_NEIGHBOURS;
-use inforce_faults::Network;
+use inforce_faults::{Datagrams, Network};
 use inforce_local::{Config, Fleet, Process, Server, ServerConfig};
 use inforce_protocol::{ClockSetting, LeaseLength};
 use parking_lot::Mutex;
@@ -102,6 +102,7 @@ impl Testbed {
         let event_log = EventLog::create(&records)?;
         let _stall_monitors = StallMonitors::start(dir, clock, &event_log)?;
         let network = Arc::new(Network::default());
+        network.set_datagrams(Datagrams::Mangled);
         let fleet = start_fleet(args, &network, Config::new(inforce, dir)).await?;
 
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;

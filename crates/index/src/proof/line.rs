@@ -1,0 +1,136 @@
+//! One socket, and the one proof that is under way on it (Q6c).
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrayvec::ArrayVec;
+use inforce_protocol::Moment;
+use inforce_protocol::proof::{Contact, Contacts, DATAGRAM_BYTES, MAX_CONTACTS, Pass, Reply};
+
+use super::table::{self, as_v6};
+use crate::boottime;
+use crate::machine::fresh_nonce;
+use crate::region::Region;
+
+/// A reply is late once it has taken a quarter longer than usual, and this much longer at least.
+const LEAST_SLACK: Duration = Duration::from_micros(250);
+
+/// After the hedge, a check waits this much longer before it also calls for a round. A round costs
+/// several times as much, so a busy machine must not turn to it for a mere wait for a core.
+const LAST_CHANCE: Duration = Duration::from_millis(3);
+
+/// A stranger who floods the socket keeps a check here for no more datagrams than these at a time.
+const MOST_READ: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Line {
+    /// With whether it is for IPv6, which then reaches both families.
+    socket: Option<(Arc<UdpSocket>, bool)>,
+    nonce: u64,
+    asked: ArrayVec<(Pass, Option<Reply>), { 2 * MAX_CONTACTS }>,
+    /// How many of those were asked before the hedge, once that has been sent.
+    before_hedge: Option<usize>,
+    /// When to hedge, or else to give up.
+    pub(super) due: Moment,
+}
+
+impl Line {
+    /// Draws a nonce and sends it. Returns a moment before the draw, unless nothing could be sent.
+    pub(super) fn begin(&mut self, contacts: &Contacts, shunned: u64) -> Option<Moment> {
+        let needs_v6 = contacts.list.iter().any(|it| it.address.is_ipv6());
+        if self.socket.as_ref().is_none_or(|&(_, is_v6)| needs_v6 && !is_v6) {
+            self.socket = Some((Arc::new(open(needs_v6)?), needs_v6));
+        }
+        let drawn = boottime();
+        self.nonce = fresh_nonce();
+        self.asked.clear();
+        self.before_hedge = None;
+        self.due = drawn + self.ask(contacts.first(shunned));
+        Some(drawn)
+    }
+
+    /// Returns how long the replies may take.
+    fn ask<'a>(&mut self, contacts: impl IntoIterator<Item = &'a Contact>) -> Duration {
+        let Some((socket, is_v6)) = &self.socket else { return Duration::ZERO };
+        let mut longest = Duration::ZERO;
+        for Contact { address, pass, round_trip, .. } in contacts {
+            let mapped = SocketAddr::from((as_v6(address.ip()), address.port()));
+            // A datagram that cannot be sent is one that is lost.
+            _ = socket.send_to(&pass.request(self.nonce), if *is_v6 { &mapped } else { address });
+            self.asked.push((*pass, None));
+            longest = longest.max(*round_trip);
+        }
+        longest + LEAST_SLACK.max(longest / 4)
+    }
+
+    /// Reads the replies that have come, and says whether they prove the region's present state.
+    pub(super) fn hear(&mut self, region: &Region) -> bool {
+        let Some((socket, _)) = &self.socket else { return false };
+        let mut bytes = [0; DATAGRAM_BYTES + 1];
+        for _ in 0..MOST_READ {
+            let Ok(length) = socket.recv(&mut bytes) else { break };
+            for (pass, heard) in self.asked.iter_mut().filter(|(_, heard)| heard.is_none()) {
+                *heard = pass.open_reply(&bytes[..length]).filter(|it| it.nonce == self.nonce);
+            }
+            if self.is_answered() {
+                break;
+            }
+        }
+        self.has_heard() && self.proves(region) == Some(true)
+    }
+
+    /// Q6d: the clock, the position and the contacts are read in this order.
+    fn proves(&self, region: &Region) -> Option<bool> {
+        let header = region.header().ok()?;
+        let unix_ms = header.overdue().ok()?.unix_ms(boottime());
+        let position = header.position().ok()?;
+        let reply_of = |it: &Contact| self.asked.iter().find(|(pass, _)| *pass == it.pass)?.1;
+        Some(table::read(region).prove(position, unix_ms, reply_of))
+    }
+
+    /// After a fruitless [`Self::hear`], asks all the others if that is due. Returns whether more
+    /// replies are still to be expected.
+    pub(super) fn hedge_if_due(&mut self, region: &Region) -> bool {
+        let now = boottime();
+        if self.before_hedge.is_none() && (now >= self.due || self.is_answered()) {
+            let contacts = table::read(region);
+            let is_new = |it: &&Contact| self.asked.iter().all(|(pass, _)| *pass != it.pass);
+            let others = ArrayVec::<_, MAX_CONTACTS>::from_iter(contacts.useful().filter(is_new));
+            self.before_hedge = Some(self.asked.len());
+            self.due = now + self.ask(others) + LAST_CHANCE;
+        }
+        now < self.due && !self.is_answered()
+    }
+
+    /// When to look again if no reply comes. One that has come may become good as the cache catches up.
+    pub(super) fn next_look(&self) -> Moment {
+        let may_ripen = self.before_hedge.is_some() && self.has_heard();
+        if may_ripen { self.due.min(boottime() + 2 * LEAST_SLACK) } else { self.due }
+    }
+
+    pub(super) fn has_heard(&self) -> bool {
+        self.asked.iter().any(|(_, heard)| heard.is_some())
+    }
+
+    /// Whether everybody has replied who has been asked.
+    pub(super) fn is_answered(&self) -> bool {
+        self.asked.iter().all(|(_, heard)| heard.is_some())
+    }
+
+    /// The ticket of one that made the hedge necessary, by saying nothing.
+    pub(super) fn laggard(&self) -> Option<u64> {
+        let is_silent = |heard: &Option<Reply>| heard.is_none_or(|it| it.statement.is_none());
+        let first = &self.asked[..self.before_hedge?];
+        first.iter().find(|(_, heard)| is_silent(heard)).map(|(pass, _)| pass.ticket)
+    }
+
+    pub(super) fn socket(&self) -> Option<&Arc<UdpSocket>> {
+        self.socket.as_ref().map(|(socket, _)| socket)
+    }
+}
+
+fn open(is_v6: bool) -> Option<UdpSocket> {
+    let any = if is_v6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+    UdpSocket::bind(SocketAddr::new(any, 0)).ok().filter(|it| it.set_nonblocking(true).is_ok())
+}

@@ -1,0 +1,85 @@
+//! The [`Contacts`] of a region, in the words that follow its header.
+//!
+//! Nothing in a region leads to these words, so a reader of release 0.3 never looks at them. A writer
+//! of that release keeps records there, which fail the checksum, as a table does that is half written.
+//! Being in the region, the table has its permissions and its lifetime, and reaches a private cache's
+//! forked children with it.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
+
+use inforce_protocol::proof::{Contact, Contacts, MAX_CONTACTS, Pass, Role};
+use inforce_protocol::{Origin, Position};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::region::header::{HEADER_WORDS, RESERVED_WORDS, join, split};
+use crate::region::word::Word;
+use crate::region::{Address, Region};
+
+const HEAD_WORDS: usize = 5;
+const CONTACT_WORDS: usize = 6;
+const TABLE_WORDS: usize = HEAD_WORDS + MAX_CONTACTS * CONTACT_WORDS;
+
+/// A writer takes under a microsecond, unless it loses its core.
+const MOST_READINGS: usize = 3;
+
+/// The checksum, and then the table.
+fn place(region: &Region) -> Option<(&Word, &[Word])> {
+    let reserved = region.words(HEADER_WORDS as Address, RESERVED_WORDS - HEADER_WORDS).ok()?;
+    reserved.get(..=TABLE_WORDS)?.split_first()
+}
+
+fn checksum(region: &Region, words: &[u64; TABLE_WORDS]) -> u64 {
+    xxh3_64_with_seed(words.map(u64::to_le_bytes).as_flattened(), split(region.label.hash_key)[0])
+}
+
+pub(crate) fn write(region: &Region, Contacts { origin, from, era, voters, list }: &Contacts) {
+    let Some((sum, table)) = place(region) else { return };
+    let mut words = [0; TABLE_WORDS];
+    let (head, rows) = words.split_at_mut(HEAD_WORDS);
+    head.copy_from_slice(&[origin.0, from.0, *era, *voters as u64, list.len() as u64]);
+    rows.as_chunks_mut().0.iter_mut().zip(list).for_each(|(row, it)| *row = encode(it));
+    table.iter().zip(words).for_each(|(word, value)| word.set(value));
+    sum.publish(checksum(region, &words));
+}
+
+/// With no table, there is nobody to ask.
+pub(crate) fn read(region: &Region) -> Contacts {
+    let read_whole = |_| {
+        let (sum, table) = place(region)?;
+        let sum = sum.acquire();
+        let words = std::array::from_fn(|nth| table[nth].get());
+        (sum == checksum(region, &words)).then_some(words)
+    };
+    let Some(words) = (0..MOST_READINGS).find_map(read_whole) else { return Contacts::default() };
+    let [origin, from, era, voters, count, rows @ ..] = words;
+    let list = rows.as_chunks().0.iter().take(count as usize).map(decode).collect();
+    Contacts { origin: Origin(origin), from: Position(from), era, voters: voters as usize, list }
+}
+
+fn encode(
+    Contact { address, pass, role, is_steady, round_trip }: &Contact,
+) -> [u64; CONTACT_WORDS] {
+    let [high, low] = split(as_v6(address.ip()).octets());
+    let [first, second] = split(pass.key);
+    let micros = u64::from(u32::try_from(round_trip.as_micros()).unwrap_or(u32::MAX));
+    let flags = u64::from(*role == Role::Voter) | u64::from(*is_steady) << 1;
+    [high, low, micros << 32 | flags << 16 | u64::from(address.port()), pass.ticket, first, second]
+}
+
+fn decode(&[high, low, rest, ticket, first, second]: &[u64; CONTACT_WORDS]) -> Contact {
+    Contact {
+        address: SocketAddr::new(Ipv6Addr::from(join(high, low)).to_canonical(), rest as u16),
+        pass: Pass { ticket, key: join(first, second) },
+        role: if rest >> 16 & 1 == 1 { Role::Voter } else { Role::Relay },
+        is_steady: rest >> 17 & 1 == 1,
+        round_trip: Duration::from_micros(rest >> 32),
+    }
+}
+
+pub(super) fn as_v6(address: IpAddr) -> Ipv6Addr {
+    match address {
+        IpAddr::V4(address) => address.to_ipv6_mapped(),
+        IpAddr::V6(address) => address,
+    }
+}

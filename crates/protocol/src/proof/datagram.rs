@@ -1,0 +1,151 @@
+//! The two datagrams of a proof. Each is twelve little-endian words, of which the last two are a tag.
+//!
+//! | word | request | reply |
+//! | --- | --- | --- |
+//! | 0 | its kind | its kind, plus the statement's weight |
+//! | 1, 2 | the ticket and the nonce | the same |
+//! | 3 to 5 | zero | the reading: start, boot and time |
+//! | 6 to 9 | zero | the statement: origin, floor, the floor's hash and wall clock |
+//!
+//! A request is padded to the size of its reply, so a forged sender gains nothing by it. Neither says
+//! anything about a permission, so they are authenticated and not encrypted. The tag is the 128-bit
+//! SipHash-2-4 of the other words, which is made for short messages and takes about 60 ns.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip128::SipHasher24;
+
+use super::{Reading, Reply, Statement, Weight};
+use crate::{Mark, Moment, Origin, Position};
+
+/// The size of every request and every reply.
+pub const DATAGRAM_BYTES: usize = 96;
+
+/// A request or a reply.
+pub type Datagram = [u8; DATAGRAM_BYTES];
+
+const BODY_BYTES: usize = DATAGRAM_BYTES - size_of::<u128>();
+
+type Body = [u64; BODY_BYTES / 8];
+
+const REQUEST: u64 = u64::from_be_bytes(*b"infQ1?\0\0");
+const REPLY: u64 = u64::from_be_bytes(*b"infQ1!\0\0");
+
+/// By the number that is added to [`REPLY`].
+const WEIGHTS: [Option<Weight>; 4] =
+    [None, Some(Weight::Doubted), Some(Weight::Vote), Some(Weight::Whole)];
+
+/// What lets one server ask one node or relay, and believe the answers.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    /// Tells the machine which key is meant.
+    pub ticket: u64,
+    /// Known only to the two of them.
+    pub key: [u8; 16],
+}
+
+impl fmt::Debug for Pass {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Pass").field("ticket", &self.ticket).finish_non_exhaustive()
+    }
+}
+
+/// The ticket that `bytes` claim to be of, if they could be a datagram at all.
+pub fn ticket_of(bytes: &[u8]) -> Option<u64> {
+    Some(words(bytes.try_into().ok()?)[1])
+}
+
+impl Pass {
+    /// Asks for a reply that repeats `nonce`.
+    pub fn request(&self, nonce: u64) -> Datagram {
+        self.seal([REQUEST, self.ticket, nonce, 0, 0, 0, 0, 0, 0, 0])
+    }
+
+    /// The nonce of a request that was made with this pass.
+    pub fn open_request(&self, bytes: &[u8]) -> Option<u64> {
+        self.open(bytes).filter(|body| body[0] == REQUEST).map(|body| body[2])
+    }
+
+    /// Answers a request that was made with this pass.
+    pub fn reply(&self, Reply { nonce, reading, statement }: &Reply) -> Datagram {
+        let Reading { start, boot, at } = *reading;
+        let weight = WEIGHTS.iter().position(|it| *it == statement.map(|it| it.weight));
+        let kind = REPLY + weight.expect("every weight is listed") as u64;
+        let [origin, floor, hash, unix_ms] = statement
+            .map_or([0; 4], |it| [it.origin.0, it.floor.position.0, it.floor.hash, it.unix_ms]);
+        self.seal([kind, self.ticket, *nonce, start, boot, at.0, origin, floor, hash, unix_ms])
+    }
+
+    /// A reply that was made with this pass, to whichever request.
+    pub fn open_reply(&self, bytes: &[u8]) -> Option<Reply> {
+        let [kind, _, nonce, start, boot, at, origin, floor, hash, unix_ms] = self.open(bytes)?;
+        let weight = *WEIGHTS.get(usize::try_from(kind.checked_sub(REPLY)?).ok()?)?;
+        let floor = Mark { position: Position(floor), hash };
+        let state = |weight| Statement { origin: Origin(origin), floor, unix_ms, weight };
+        let reading = Reading { start, boot, at: Moment(at) };
+        Some(Reply { nonce, reading, statement: weight.map(state) })
+    }
+
+    fn seal(&self, body: Body) -> Datagram {
+        let mut datagram = [0; DATAGRAM_BYTES];
+        datagram[..BODY_BYTES].copy_from_slice(body.map(u64::to_le_bytes).as_flattened());
+        let tag = self.tag(&datagram);
+        datagram[BODY_BYTES..].copy_from_slice(&tag.to_le_bytes());
+        datagram
+    }
+
+    fn open(&self, bytes: &[u8]) -> Option<Body> {
+        let datagram: &Datagram = bytes.try_into().ok()?;
+        // As one number, so that the time taken does not tell how much of a forged tag was right.
+        let is_genuine = u128::from_le_bytes(*datagram.last_chunk()?) ^ self.tag(datagram) == 0;
+        is_genuine.then(|| words(datagram))
+    }
+
+    fn tag(&self, datagram: &Datagram) -> u128 {
+        SipHasher24::new_with_key(&self.key).hash(&datagram[..BODY_BYTES]).as_u128()
+    }
+}
+
+fn words(datagram: &Datagram) -> Body {
+    let (words, _) = datagram.as_chunks();
+    std::array::from_fn(|nth| u64::from_le_bytes(words[nth]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PASS: Pass = Pass { ticket: 7, key: [3; 16] };
+
+    fn reply(weight: Option<Weight>) -> Reply {
+        let floor = Mark { position: Position(5), hash: 6 };
+        let state = |weight| Statement { origin: Origin(4), floor, unix_ms: 8, weight };
+        let reading = Reading { start: 1, boot: 2, at: Moment(3) };
+        Reply { nonce: 9, reading, statement: weight.map(state) }
+    }
+
+    #[test]
+    fn each_datagram_is_read_as_it_was_written_and_never_as_the_other_kind() {
+        let request = PASS.request(9);
+        assert_eq!((ticket_of(&request), PASS.open_request(&request)), (Some(7), Some(9)));
+        assert_eq!(PASS.open_reply(&request), None);
+        for reply in WEIGHTS.map(reply) {
+            assert_eq!(PASS.open_reply(&PASS.reply(&reply)), Some(reply));
+            assert_eq!(PASS.open_request(&PASS.reply(&reply)), None);
+        }
+    }
+
+    #[test]
+    fn another_key_another_length_or_any_changed_bit_is_not_believed() {
+        let genuine = PASS.reply(&reply(Some(Weight::Vote)));
+        assert_eq!(Pass { key: [4; 16], ..PASS }.open_reply(&genuine), None);
+        assert_eq!(PASS.open_reply(&genuine[1..]), None);
+        assert_eq!(PASS.open_reply(&[&genuine[..], &[0]].concat()), None);
+        for bit in 0..8 * DATAGRAM_BYTES {
+            let mut forged = genuine;
+            forged[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(PASS.open_reply(&forged), None, "bit {bit}");
+        }
+    }
+}
