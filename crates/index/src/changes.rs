@@ -4,12 +4,14 @@
 //! fresh memory in every cache, and faulting those in cost more than applying the changes.
 
 mod section;
+mod share;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
 use self::section::Section;
+pub(crate) use self::share::Share;
 use crate::edge::Key;
 use crate::{Expiry, Id, Lifetime, Relation, Space};
 
@@ -42,6 +44,11 @@ pub(crate) enum Assignment {
 }
 
 impl Change {
+    /// The name that a change of [`Part::Name`] in `encoded` assigns. It is empty if the id is freed.
+    pub(crate) fn name_in<'a>(&self, encoded: &'a [u8]) -> &'a [u8] {
+        section::name_in(encoded, self.key)
+    }
+
     /// A change to a whole part comes before those to its keys.
     fn place(&self) -> (Id, Part, Option<Key>) {
         let is_to_whole = self.part == Part::Name || !matches!(self.assignment, Assignment::Set(_));
@@ -51,7 +58,7 @@ impl Change {
 
 /// The assignments of one batch that have yet to be taken.
 pub(crate) struct Changes<'a> {
-    encoded: &'a [u8],
+    pub(crate) encoded: &'a [u8],
     /// In the order of the encoding, in which the later of two assignments wins.
     sections: Vec<Section<'a>>,
     /// The sections that have more to give, by where their next change belongs.
@@ -112,11 +119,6 @@ impl<'a> Changes<'a> {
         if overlapping {
             keep_the_latest(window);
         }
-    }
-
-    /// The name that a change of [`Part::Name`] assigns. It is empty if the id is freed.
-    pub(crate) fn name(&self, change: &Change) -> &'a [u8] {
-        section::name_in(self.encoded, change.key)
     }
 }
 

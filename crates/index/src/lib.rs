@@ -29,6 +29,7 @@
 mod began;
 mod bell;
 mod changes;
+mod crew;
 mod decide;
 mod delta;
 mod departures;
@@ -62,6 +63,7 @@ mod writer;
 
 pub use began::{Began, Proof};
 pub use bell::Bell;
+pub use crew::on_all_cores;
 pub use decide::{Question, Verdict};
 pub use delta::Delta;
 pub use departures::Probe;
@@ -88,7 +90,7 @@ pub use relate::filter::FilterQuestion;
 #[cfg(target_os = "linux")]
 pub use scheduling::{UsualPriority, prefer_long_slices, prefer_short_slices, prefer_usual_slices};
 pub use scoping::split::{Parts, Transition};
-pub use snapshot::{no_room_for, read_snapshot};
+pub use snapshot::no_room_for;
 pub use view::{Pinned, View};
 pub use watchlist::{Asks, Watchlist};
 pub use writer::Writer;

@@ -21,7 +21,6 @@ use arrayvec::ArrayVec;
 use inforce_protocol::ServerScope;
 
 use self::frames::FrameWriter;
-pub use self::frames::read_snapshot;
 pub(crate) use self::load::load;
 pub use self::load::no_room_for;
 use crate::edge::{IdLimits, Key};

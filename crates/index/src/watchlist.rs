@@ -153,7 +153,7 @@ impl Watchlist {
                 for run in window.chunk_by(|a, b| (a.owner, a.part) == (b.owner, b.part)) {
                     match run[0].part {
                         Part::Name => {
-                            let name = changes.name(&run[0]);
+                            let name = run[0].name_in(changes.encoded);
                             self.touch_name(writer.view(), space, &run[0], name, &mut touched);
                         }
                         Part::Set(relation) => self.touch_set(relation, run, &mut touched),

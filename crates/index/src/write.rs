@@ -1,10 +1,12 @@
 //! The writer's side of a region: what it knows that readers need not, and how it changes records.
 
+pub(crate) mod arena;
 mod bitmap;
 pub(crate) mod catalog;
 mod growth;
 pub(crate) mod heap;
 mod record;
+mod replay;
 pub(crate) mod tree;
 
 use std::collections::VecDeque;
@@ -124,10 +126,19 @@ impl Store {
         let mut garbage = Garbage { position, ..Garbage::default() };
         let mut batch = Batch { region, heap: &mut self.heap, garbage: &mut garbage };
         for catalog in &mut self.catalogs {
-            let body = &mut self.body;
-            let levels = &mut self.levels;
-            let rewriter = Rewriter { batch: &mut batch, catalog, changes, body, levels };
-            rewriter.rewrite_space(&mut self.window)?;
+            let id_limit @ 1.. = changes.id_limit(catalog.space) else { continue };
+            let heads = catalog.heads(&mut batch, id_limit)?;
+            let (body, levels, encoded) = (&mut self.body, &mut self.levels, changes.encoded);
+            let mut rewriter = Rewriter { batch: &mut batch, catalog, encoded, body, levels };
+            let mut hints = Vec::new();
+            loop {
+                changes.take_window(catalog.space, &mut self.window);
+                if self.window.is_empty() {
+                    break;
+                }
+                rewriter.rewrite_window(heads, &self.window, &mut hints)?;
+            }
+            catalog.add_hints(&mut batch, &hints)?;
         }
         self.window.shrink_to(KEPT_WINDOW);
         self.retired.fetch_add((garbage.words + garbage.crowded_words) as u64 * 8, Relaxed);
@@ -177,8 +188,8 @@ impl Store {
 }
 
 /// A batch under way: where it writes, and what it has replaced so far.
-pub(crate) struct Batch<'a> {
+pub(crate) struct Batch<'a, H = Heap> {
     pub(crate) region: &'a Region,
-    pub(crate) heap: &'a mut Heap,
+    pub(crate) heap: &'a mut H,
     pub(crate) garbage: &'a mut Garbage,
 }

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -34,6 +36,8 @@ pub struct Writer {
     /// The positions that are or were pinned, oldest first and each once.
     pins: Mutex<VecDeque<Arc<Position>>>,
     phase: Phase,
+    /// Whether it has been installed, or has handed out a reader.
+    is_shared: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,6 +79,7 @@ impl Writer {
             has_departures: false,
             pins: Mutex::default(),
             phase: Phase::New,
+            is_shared: AtomicBool::new(false),
         })
     }
 
@@ -96,6 +101,22 @@ impl Writer {
         self.advance(Changes::decode(encoded).ok_or(WriteError::BadDelta)?, position)
     }
 
+    /// The same as [`apply`](Self::apply), for all the deltas that follow a snapshot, end to end.
+    ///
+    /// As long as the region has had no reader and has no pin, this works on all cores and leaves no
+    /// garbage. If it fails, the region is of no more use.
+    pub fn replay(&mut self, encoded: &[u8], position: Position) -> Result<(), WriteError> {
+        if !self.is_unread() || position <= self.position {
+            return self.apply(encoded, position);
+        }
+        self.publish(position, |store, region| store.replay(region, encoded, position))
+    }
+
+    /// Whether there is no pin, no reader, and no path that leads here.
+    fn is_unread(&mut self) -> bool {
+        self.oldest_pin().is_none() && !*self.is_shared.get_mut()
+    }
+
     /// Whether [`apply`](Self::apply) will take only a moment over this delta.
     pub fn is_quick(&self, encoded: &[u8]) -> bool {
         encoded.len() <= QUICK_DELTA_BYTES
@@ -107,6 +128,7 @@ impl Writer {
     /// anything that it lacks (C6).
     pub fn install(&self) -> Result<(), WriteError> {
         self.refuse_if_forked()?;
+        self.is_shared.store(true, Relaxed);
         let mut place = self.place.lock().unwrap_or_else(PoisonError::into_inner);
         if let (Some(place), Some(file)) = (&*place, self.region.mapping.file()) {
             os::install(file, place)?;
@@ -180,6 +202,7 @@ impl Writer {
 
     /// A reader of this region, for checks within this process.
     pub fn reader(&self) -> Reader {
+        self.is_shared.store(true, Relaxed);
         self.reader.clone()
     }
 

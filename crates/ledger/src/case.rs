@@ -3,13 +3,12 @@
 pub(crate) mod people;
 
 use std::hash::BuildHasher;
-use std::thread;
 
 use foldhash::HashSet;
 use foldhash::quality::RandomState;
 use inforce_api::{DEACTIVATED, Name};
 pub use inforce_index::people::{fold_case, fold_subject};
-use inforce_index::{Delta, Edge, Id, Relation, Space, View};
+use inforce_index::{Delta, Edge, Id, Relation, Space, View, on_all_cores};
 
 use crate::Ledger;
 use crate::reads::{checked_name, name_of, prefetched};
@@ -33,8 +32,8 @@ pub(crate) struct CaseIndex {
     pub(crate) made_people: Vec<Name>,
 }
 
-/// After a power cut, every check waits until the index has been built.
-const BUILDING_THREADS: u32 = 4;
+/// After a power cut, every check waits until the index has been built, so threads share the ids.
+const IDS_AT_ONCE: usize = 1 << 16;
 
 type Entry = (u32, Id);
 
@@ -42,10 +41,9 @@ impl CaseIndex {
     pub(crate) fn of(view: View<'_>) -> Self {
         let mut index = Self::default();
         let limit = view.id_limit(Space::Subject);
-        let share = limit.div_ceil(BUILDING_THREADS);
         let deactivated = view.id(Space::Subject, DEACTIVATED);
-        let part = |nth: u32| {
-            let ids = (nth * share..limit).take(share as usize).map(Id);
+        let part = |first: u32| {
+            let ids = (first..limit).take(IDS_AT_ONCE).map(Id);
             let mut leavers = Vec::new();
             let mut entries = index.entries_of(view, ids, |id, name| {
                 if deactivated.is_some_and(|it| view.contains(Edge::link(Relation::Groups, id, it)))
@@ -56,11 +54,8 @@ impl CaseIndex {
             entries.sort_unstable();
             (entries, leavers)
         };
-        let (entries, leavers): (Vec<_>, Vec<_>) = thread::scope(|scope| {
-            let parts =
-                Vec::from_iter((0..BUILDING_THREADS).map(|nth| scope.spawn(move || part(nth))));
-            parts.into_iter().map(|it| it.join().expect("folding names cannot fail")).unzip()
-        });
+        let parts = on_all_cores((0..limit).step_by(IDS_AT_ONCE), part);
+        let (entries, leavers): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
         let mut entries = Vec::from_iter(entries.into_iter().flatten().map(|it| (it, Some(()))));
         entries.sort();
         index.entries.assign(&entries, |_, _, _| ());

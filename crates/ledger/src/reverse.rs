@@ -7,7 +7,7 @@ use std::io::{self, Read};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use inforce_index::{Delta, Edge, Lens, Lifetime, Pinned, WriteError, Writer, read_snapshot};
+use inforce_index::{Delta, Edge, Lens, Lifetime, Pinned, WriteError, Writer};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 
@@ -35,8 +35,6 @@ struct Lagging {
     /// `None` while the thread in `working` owns it.
     writer: Option<Writer>,
     working: Option<JoinHandle<Result<Writer, WriteError>>>,
-    /// Whether that thread is loading a snapshot. Meanwhile the backlog grows past its limit.
-    loading: bool,
     /// All that a fork has.
     forked: Option<LaterPin>,
 }
@@ -75,20 +73,17 @@ impl Reverse {
         Self::of(Lagging { forked: Some(self.pin_later()), ..Lagging::default() })
     }
 
-    /// Only copies and verifies the bytes. The thread loads them while the log is replayed.
     pub(crate) fn load(snapshot: impl Read) -> Result<Self, WriteError> {
-        let bytes = read_snapshot(snapshot)?;
         let mut writer = new_region()?;
-        let working = Some(spawn(move || writer.load(&bytes[..], Position(1)).map(|()| writer))?);
-        Ok(Self::of(Lagging { working, loading: true, ..Lagging::default() }))
+        writer.load(snapshot, Position(1))?;
+        Ok(Self::new(writer))
     }
 
     /// Waits only if the thread has not finished the last backlog yet.
     pub(crate) fn follow(&mut self, delta: &Delta) -> Result<(), WriteError> {
         let this = self.lagging.get_mut();
         this.backlog.extend(delta.assignments());
-        this.loading &= this.working.as_ref().is_some_and(|thread| !thread.is_finished());
-        if this.backlog.len() >= BACKLOG && !this.loading {
+        if this.backlog.len() >= BACKLOG {
             let writer = this.take_writer()?;
             let backlog = std::mem::take(&mut this.backlog);
             this.working = Some(spawn(move || apply(writer, backlog))?);

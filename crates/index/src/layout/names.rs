@@ -29,6 +29,12 @@ impl Hash {
     pub(crate) fn of(region: &Region, name: &[u8]) -> Self {
         Self(SipHasher13::new_with_key(&region.label.hash_key).hash(name) as u32)
     }
+
+    /// Which of so many equal stretches of all hashes it is in.
+    #[inline]
+    pub(crate) fn one_of(self, count: usize) -> usize {
+        ((u64::from(self.0) * count as u64) >> 32) as usize
+    }
 }
 
 /// A hash and an id in one word, which is never zero.
@@ -127,6 +133,13 @@ impl<'a> Names<'a> {
         None
     }
 
+    /// Whether inserting `hint` would touch no other `buckets` than these.
+    pub(crate) fn stays_within(self, hint: Hint, buckets: Range<usize>) -> bool {
+        let home = self.home(hint.hash());
+        let has_room = |nth| self.bucket(nth).unverified_slots().any(|slot| slot == 0);
+        buckets.contains(&home) && (home..buckets.end).any(has_room)
+    }
+
     /// Returns how many full buckets the hint has passed.
     pub(crate) fn insert(self, hint: Hint) -> Result<usize, Damaged> {
         for (passed, bucket) in self.probe(hint.hash()).enumerate() {
@@ -176,6 +189,6 @@ impl<'a> Names<'a> {
 
     #[inline]
     fn home(self, hash: Hash) -> usize {
-        ((u64::from(hash.0) * self.buckets.len() as u64) >> 32) as usize
+        hash.one_of(self.buckets.len())
     }
 }

@@ -75,6 +75,10 @@ pub(crate) fn allocate(_: &File, _: &MmapRaw, _: usize, _: usize) -> io::Result<
     unsupported()
 }
 
+pub(crate) fn populate(_: &MmapRaw, _: usize, _: usize) -> bool {
+    false
+}
+
 pub(crate) fn deallocate(_: &File, _: u64, _: impl FnMut()) {}
 
 pub(crate) fn keep_out_of_core_dumps(_: &MmapRaw) {}

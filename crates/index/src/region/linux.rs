@@ -159,8 +159,14 @@ pub(crate) fn file_id(metadata: &Metadata) -> FileId {
 pub(crate) fn allocate(file: &File, map: &MmapRaw, start: usize, length: usize) -> io::Result<()> {
     retry_on_intr(|| fallocate(file, FallocateFlags::empty(), start as u64, length as u64))?;
     // Saves a fault for each page. Kernels before 5.14 decline, and take the faults.
-    map.advise_range(Advice::PopulateWrite, start, length).ok();
+    populate(map, start, length);
     Ok(())
+}
+
+/// The same for bytes that the file has already. Unlike `fallocate` it takes no lock on the file, so
+/// threads can do it side by side. It raises no signal if it fails, and then [`allocate`] says why.
+pub(crate) fn populate(map: &MmapRaw, start: usize, length: usize) -> bool {
+    map.advise_range(Advice::PopulateWrite, start, length).is_ok()
 }
 
 /// Gives back the pages from `start` on, and calls `after_slice` every so often. Where a file system

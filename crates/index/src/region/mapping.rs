@@ -121,7 +121,11 @@ impl Mapping {
         }
         // Advice is taken only for whole pages.
         let start = start * WORD_BYTES / LARGEST_PAGE_BYTES * LARGEST_PAGE_BYTES;
-        os::allocate(file, &self.map, start, words * WORD_BYTES - start)?;
+        let length = words * WORD_BYTES - start;
+        if words <= self.backed.load(Relaxed) && os::populate(&self.map, start, length) {
+            return Ok(());
+        }
+        os::allocate(file, &self.map, start, length)?;
         self.backed.fetch_max(words, Relaxed);
         Ok(())
     }

@@ -9,7 +9,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::WriteError;
 
-type Bytes = [u8; 8];
+pub(super) type Bytes = [u8; 8];
+
+/// A stretch of the stream, without its frames.
+pub(super) type Part = Vec<Bytes>;
 
 const MAGIC: Bytes = *b"inforceS";
 
@@ -67,9 +70,13 @@ impl<W: Write> FrameWriter<W> {
 
 pub(super) struct FrameReader<R> {
     input: R,
-    frame: Vec<Bytes>,
+    /// What has been verified since the last [cut](Self::cut).
+    words: Part,
     taken: usize,
     checksum: u64,
+    has_ended: bool,
+    /// The words of all frames so far.
+    pub(super) received: usize,
     pub(super) is_one_way: bool,
 }
 
@@ -84,70 +91,71 @@ impl<R: Read> FrameReader<R> {
         if ![FORMAT, SECOND_FORMAT].contains(&u64::from_le_bytes(preamble[1])) && !is_one_way {
             return Err(WriteError::BadSnapshot("it has the format of another release"));
         }
-        Ok(Self { input, frame: Vec::new(), taken: 0, checksum: 0, is_one_way })
+        let words = Part::new();
+        Ok(Self { input, words, taken: 0, checksum: 0, has_ended: false, received: 0, is_one_way })
     }
 
-    /// The next word, which may open a frame.
     #[inline]
     pub(super) fn word(&mut self) -> Result<u64, WriteError> {
-        if self.taken == self.frame.len() {
-            self.receive()?;
-        }
-        Ok(u64::from_le_bytes(self.take(1)?[0]))
+        self.pass(1)?;
+        Ok(u64::from_le_bytes(self.words[self.taken - 1]))
     }
 
-    /// Words that were put together with the one before them.
+    /// Takes so many words without a look.
     #[inline]
-    pub(super) fn take(&mut self, count: usize) -> Result<&[Bytes], WriteError> {
-        let Some(words) = self.frame.get(self.taken..self.taken + count) else {
-            return Err(malformed());
-        };
+    pub(super) fn pass(&mut self, count: usize) -> Result<(), WriteError> {
+        while self.taken + count > self.words.len() {
+            self.receive()?;
+        }
         self.taken += count;
-        Ok(words)
+        Ok(())
+    }
+
+    /// How many words have been taken since the last cut.
+    pub(super) fn taken(&self) -> usize {
+        self.taken
+    }
+
+    /// Hands over those words, and goes on in the memory of an `unused` part.
+    pub(super) fn cut(&mut self, mut unused: Part) -> Part {
+        unused.clear();
+        unused.extend(self.words.drain(std::mem::take(&mut self.taken)..));
+        std::mem::replace(&mut self.words, unused)
     }
 
     /// Reads to the end of the stream, and counts the words that nobody had taken.
-    pub(super) fn finish(mut self) -> Result<usize, WriteError> {
-        let mut left = 0;
-        while !self.frame.is_empty() {
-            left += self.frame.len() - self.taken;
+    pub(super) fn finish(&mut self) -> Result<usize, WriteError> {
+        let taken = self.received - (self.words.len() - std::mem::take(&mut self.taken));
+        while !self.has_ended {
+            self.words.clear();
             self.receive()?;
         }
-        Ok(left)
+        Ok(self.received - taken)
     }
 
+    #[cold]
     fn receive(&mut self) -> Result<(), WriteError> {
+        if self.has_ended {
+            return Err(malformed());
+        }
         let mut count = [Bytes::default()];
         fill(&mut self.input, &mut count)?;
         let count = u64::from_le_bytes(count[0]);
         if count > MAX_WORDS as u64 {
             return Err(malformed());
         }
-        self.frame.resize(count as usize + 1, Bytes::default());
-        fill(&mut self.input, &mut self.frame)?;
-        let found = self.frame.pop();
-        self.checksum = xxh3_64_with_seed(self.frame.as_flattened(), self.checksum);
+        let start = self.words.len();
+        self.words.resize(start + count as usize + 1, Bytes::default());
+        fill(&mut self.input, &mut self.words[start..])?;
+        let found = self.words.pop();
+        self.checksum = xxh3_64_with_seed(self.words[start..].as_flattened(), self.checksum);
         if found != Some(self.checksum.to_le_bytes()) {
             return Err(WriteError::BadSnapshot("a checksum does not match"));
         }
-        self.taken = 0;
+        self.received += count as usize;
+        self.has_ended = count == 0;
         Ok(())
     }
-}
-
-/// Verifies the snapshot that `input` starts with, and returns its bytes, to be loaded later.
-pub fn read_snapshot(input: impl Read) -> Result<Vec<u8>, WriteError> {
-    struct Copying<'a, R>(R, &'a mut Vec<u8>);
-    impl<R: Read> Read for Copying<'_, R> {
-        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-            self.0.read(buffer).inspect(|&count| self.1.extend_from_slice(&buffer[..count]))
-        }
-    }
-    let mut bytes = Vec::new();
-    let mut frames = FrameReader::start(Copying(input, &mut bytes))?;
-    frames.receive()?;
-    frames.finish()?;
-    Ok(bytes)
 }
 
 pub(super) fn malformed() -> WriteError {

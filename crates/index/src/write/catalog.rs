@@ -3,8 +3,11 @@
 //! A table [grows](super::growth) by being copied while readers use the old one, which is then swapped out with
 //! one store and retired like any record. Checks never wait for that.
 
+mod first_tables;
+
 use std::collections::HashMap;
 
+pub(crate) use self::first_tables::Bins;
 use super::Batch;
 use super::growth::Growth;
 use crate::error::Damaged;
@@ -74,7 +77,7 @@ impl Catalog {
     }
 
     /// The table of heads, with room for every id below `id_limit`.
-    pub(crate) fn heads<'a>(
+    pub(super) fn heads<'a>(
         &mut self,
         batch: &mut Batch<'a>,
         id_limit: u32,
@@ -88,7 +91,15 @@ impl Catalog {
                 break;
             }
         }
-        Ok(Heads::at(batch.region, self.space, self.heads)?)
+        Ok(self.present_heads(batch.region)?)
+    }
+
+    pub(super) fn present_heads<'a>(&self, region: &'a Region) -> Result<Heads<'a>, Damaged> {
+        Heads::at(region, self.space, self.heads)
+    }
+
+    fn grown_heads_words(&self) -> usize {
+        (self.id_limit + self.id_limit / 4) as usize
     }
 
     /// Makes the record at `at` the newest of `id`, in the [`heads`](Self::heads) of this batch.
@@ -110,7 +121,7 @@ impl Catalog {
         let region = batch.region;
         let mut growth = match self.growing_heads.take() {
             Some(growth) => growth,
-            None => Growth::begin(batch, (self.id_limit + self.id_limit / 4) as usize)?,
+            None => Growth::begin(batch, self.grown_heads_words())?,
         };
         let grown = growth.allocation;
         let part = growth.advance(batch, words, grown.words as usize)?;
@@ -125,7 +136,7 @@ impl Catalog {
         Ok(())
     }
 
-    pub(crate) fn add_hints(
+    pub(super) fn add_hints(
         &mut self,
         batch: &mut Batch,
         hints: &[Hint],
@@ -185,10 +196,9 @@ impl Catalog {
     /// Does the part of the work that so many `new_hints` pay for.
     fn grow_names(&mut self, batch: &mut Batch, new_hints: usize) -> Result<(), WriteError> {
         let region = batch.region;
-        let buckets = (self.hints * 100).div_ceil(GROWN_LOAD_PERCENT * BUCKET_SLOTS);
         let mut growth = match self.growing_names.take() {
             Some(growth) => growth,
-            None => Growth::begin(batch, (buckets + 1) * BUCKET_WORDS)?,
+            None => Growth::begin(batch, names_words(self.hints))?,
         };
         let extent = aligned(growth.allocation);
         let total = (extent.words + self.names.words) as usize;
@@ -208,6 +218,11 @@ impl Catalog {
         batch.garbage.retire(std::mem::replace(&mut self.names_allocation, growth.allocation));
         Ok(())
     }
+}
+
+/// What to allocate for a new table of names with so many `hints`.
+fn names_words(hints: usize) -> usize {
+    ((hints * 100).div_ceil(GROWN_LOAD_PERCENT * BUCKET_SLOTS) + 1) * BUCKET_WORDS
 }
 
 /// The table of names in an `allocation`, which has one bucket to spare.

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use super::Batch;
+use super::heap::Allocator;
 use crate::WriteError;
 use crate::layout::tables::Extent;
 

@@ -6,6 +6,8 @@
 //! region for holes. At the end it starts over if enough has been freed to repay another sweep;
 //! otherwise the region grows.
 
+use std::ops::Range;
+
 use super::bitmap::Bitmap;
 use crate::WriteError;
 use crate::layout::block::{self, Kind};
@@ -23,11 +25,27 @@ const MIN_GROWTH_WORDS: usize = if cfg!(test) { 64 } else { 1 << 12 };
 /// 1 MiB, which the kernel provides in well under a millisecond.
 const MAX_GROWTH_WORDS: usize = 1 << 17;
 
+/// A slab is this fraction of the region, within the same limits. Each thread may leave one unused.
+const SLAB_DIVISOR: usize = 256;
+
 #[derive(Clone, Copy, Default)]
 struct Sweep {
     cursor: usize,
     /// The heap's `freed` when this sweep began.
     freed_at_start: usize,
+}
+
+/// Where a writer gets its words.
+pub(crate) trait Allocator {
+    /// Takes `words` free words. They hold whatever was there before.
+    fn allocate(&mut self, region: &Region, words: usize) -> Result<Extent, WriteError>;
+
+    /// Writes a block into free words.
+    fn put(&mut self, region: &Region, kind: Kind, body: &[u64]) -> Result<Address, WriteError> {
+        let at = self.allocate(region, block::size(body.len()))?.at;
+        block::write(region, at, kind, body)?;
+        Ok(at)
+    }
 }
 
 pub(crate) struct Heap {
@@ -55,20 +73,60 @@ impl Heap {
         self.allocated - self.freed
     }
 
-    /// Writes a block into free words.
-    pub(crate) fn put(
-        &mut self,
-        region: &Region,
-        kind: Kind,
-        body: &[u64],
-    ) -> Result<Address, WriteError> {
-        let at = self.allocate(region, block::size(body.len()))?.at;
-        block::write(region, at, kind, body)?;
-        Ok(at)
+    /// Takes `words` beyond the region's end, and gives them no pages. Each must be
+    /// [backed](Region::back) before it is touched.
+    pub(super) fn reserve(&mut self, region: &Region, words: usize) -> Result<Extent, WriteError> {
+        if self.words() == 0 {
+            self.grow(region, RESERVED_WORDS)?;
+        }
+        let at = self.words();
+        let end = (at + words).next_multiple_of(MIN_GROWTH_WORDS);
+        // This lengthens the file. The words that are left over are anybody's.
+        region.back(at + words - 1..end)?;
+        self.used.grow(end);
+        self.used.flip(at..at + words);
+        self.allocated += words;
+        Ok(Extent { at: at as Address, words: words as u32 })
     }
 
-    /// Takes `words` free words. They hold whatever was there before.
-    pub(super) fn allocate(&mut self, region: &Region, words: usize) -> Result<Extent, WriteError> {
+    /// Reserves a slab of `at_least` so many words, for an [arena](super::arena).
+    pub(super) fn reserve_slab(
+        &mut self,
+        region: &Region,
+        at_least: usize,
+    ) -> Result<Range<usize>, WriteError> {
+        let words = (self.words() / SLAB_DIVISOR).min(MAX_GROWTH_WORDS).max(at_least);
+        let Extent { at, words } =
+            self.reserve(region, words.next_multiple_of(MIN_GROWTH_WORDS))?;
+        Ok(at as usize..at as usize + words as usize)
+    }
+
+    /// Has every sweep go on from `cursor`. The holes before it wait until they start over.
+    pub(super) fn sweep_from(&mut self, cursor: usize) {
+        self.sweeps.iter_mut().for_each(|sweep| sweep.cursor = cursor);
+    }
+
+    /// Gives back words that no reader at or after the horizon can reach.
+    pub(super) fn free(&mut self, Extent { at, words }: Extent) {
+        self.used.flip(at as usize..at as usize + words as usize);
+        self.freed += words as usize;
+    }
+
+    fn grow(&mut self, region: &Region, at_least: usize) -> Result<(), WriteError> {
+        let before = self.words();
+        let step = (before / GROWTH_DIVISOR).min(MAX_GROWTH_WORDS);
+        let after = at_least.max(before + step).next_multiple_of(MIN_GROWTH_WORDS);
+        region.grow(after)?;
+        self.used.grow(after);
+        if before == 0 {
+            self.used.flip(0..RESERVED_WORDS);
+        }
+        Ok(())
+    }
+}
+
+impl Allocator for Heap {
+    fn allocate(&mut self, region: &Region, words: usize) -> Result<Extent, WriteError> {
         let magnitude = words.ilog2() as usize;
         loop {
             let sweep = &mut self.sweeps[magnitude];
@@ -88,39 +146,5 @@ impl Heap {
                 }
             }
         }
-    }
-
-    /// Takes `words` beyond the region's end, and gives them no pages. Each must be
-    /// [backed](Region::back) before it is touched.
-    pub(super) fn reserve(&mut self, region: &Region, words: usize) -> Result<Extent, WriteError> {
-        if self.words() == 0 {
-            self.grow(region, RESERVED_WORDS)?;
-        }
-        let at = self.words();
-        let end = (at + words).next_multiple_of(MIN_GROWTH_WORDS);
-        // This lengthens the file. The words that are left over are anybody's.
-        region.back(at + words - 1..end)?;
-        self.used.grow(end);
-        self.used.flip(at..at + words);
-        self.allocated += words;
-        Ok(Extent { at: at as Address, words: words as u32 })
-    }
-
-    /// Gives back words that no reader at or after the horizon can reach.
-    pub(super) fn free(&mut self, Extent { at, words }: Extent) {
-        self.used.flip(at as usize..at as usize + words as usize);
-        self.freed += words as usize;
-    }
-
-    fn grow(&mut self, region: &Region, at_least: usize) -> Result<(), WriteError> {
-        let before = self.words();
-        let step = (before / GROWTH_DIVISOR).min(MAX_GROWTH_WORDS);
-        let after = at_least.max(before + step).next_multiple_of(MIN_GROWTH_WORDS);
-        region.grow(after)?;
-        self.used.grow(after);
-        if before == 0 {
-            self.used.flip(0..RESERVED_WORDS);
-        }
-        Ok(())
     }
 }

@@ -2,8 +2,9 @@
 
 use super::Batch;
 use super::catalog::{Catalog, LOOKAHEAD};
+use super::heap::Allocator;
 use super::tree::{Levels, Tree};
-use crate::changes::{Change, Changes, Part};
+use crate::changes::{Change, Part};
 use crate::layout::block::Kind;
 use crate::layout::heads::Heads;
 use crate::layout::names::{Hash, Hint};
@@ -12,32 +13,19 @@ use crate::layout::tables::Extent;
 use crate::region::Address;
 use crate::{Id, WriteError};
 
-/// Applies a batch to one space.
-pub(super) struct Rewriter<'a, 'b, 'c> {
-    pub(super) batch: &'a mut Batch<'b>,
-    pub(super) catalog: &'a mut Catalog,
-    pub(super) changes: &'a mut Changes<'c>,
+/// Applies a batch to some records of one space.
+pub(super) struct Rewriter<'a, 'b, H> {
+    pub(super) batch: &'a mut Batch<'b, H>,
+    pub(super) catalog: &'a Catalog,
+    /// What the changes were decoded from.
+    pub(super) encoded: &'a [u8],
     /// The record that is being put together.
     pub(super) body: &'a mut Vec<u64>,
     pub(super) levels: &'a mut Levels,
 }
 
-impl<'b> Rewriter<'_, 'b, '_> {
-    pub(super) fn rewrite_space(mut self, window: &mut Vec<Change>) -> Result<(), WriteError> {
-        let space = self.catalog.space;
-        let id_limit @ 1.. = self.changes.id_limit(space) else { return Ok(()) };
-        let heads = self.catalog.heads(self.batch, id_limit)?;
-        let mut hints = Vec::new();
-        loop {
-            self.changes.take_window(space, window);
-            if window.is_empty() {
-                return self.catalog.add_hints(self.batch, &hints);
-            }
-            self.rewrite_window(heads, window, &mut hints)?;
-        }
-    }
-
-    fn rewrite_window(
+impl<'b, H: Allocator> Rewriter<'_, 'b, H> {
+    pub(super) fn rewrite_window(
         &mut self,
         heads: Heads,
         changes: &[Change],
@@ -78,7 +66,7 @@ impl<'b> Rewriter<'_, 'b, '_> {
         }
         let mut new_name = None;
         if let [change @ Change { part: Part::Name, .. }, rest @ ..] = changes {
-            new_name = Some(self.changes.name(change)).filter(|name| !old_name.equals(name));
+            new_name = Some(change.name_in(self.encoded)).filter(|name| !old_name.equals(name));
             changes = rest;
         }
         let hint = self.write_name(id, previous, old_name, new_name);

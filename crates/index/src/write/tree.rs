@@ -5,6 +5,7 @@
 //! that one step.
 
 use super::Batch;
+use super::heap::Allocator;
 use crate::changes::{Assignment, Change};
 use crate::layout::block::{self, Kind};
 use crate::layout::node::{self, Entry, Node, capacity};
@@ -34,13 +35,13 @@ impl Levels {
 }
 
 /// One set, while it is being written.
-pub(crate) struct Tree<'a, 'b> {
-    pub(crate) batch: &'a mut Batch<'b>,
+pub(crate) struct Tree<'a, 'b, H> {
+    pub(crate) batch: &'a mut Batch<'b, H>,
     pub(crate) levels: &'a mut Levels,
     pub(crate) relation: Relation,
 }
 
-impl<'b> Tree<'_, 'b> {
+impl<'b, H: Allocator> Tree<'_, 'b, H> {
     /// Applies `changes` to the set under `root`, and appends the new root unless the set is empty.
     pub(super) fn rewrite(
         mut self,

@@ -7,6 +7,7 @@ use inforce_protocol::{Position, WallTime};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::starts::unread_copy;
 use crate::{ANA_READS_CHART, ana_reads_chart, apply, check, open_writer, snapshot};
 
 const OWNERS: u32 = 2;
@@ -105,10 +106,12 @@ fn every_copy_agrees_on_what_has_ended() {
             }
             history.assert_held_by(&source);
             for range in [merged.encode(), joined] {
-                let mut copy = open_writer(None);
-                copy.load(&snapshots[history.random.random_range(0..5)][..], Position(1)).unwrap();
-                copy.apply(&range, Position(2)).unwrap();
-                history.assert_held_by(&copy);
+                let base = &snapshots[history.random.random_range(0..5)];
+                for advance in [Writer::apply, Writer::replay] {
+                    let mut copy = unread_copy(base);
+                    advance(&mut copy, &range, Position(2)).unwrap();
+                    history.assert_held_by(&copy);
+                }
             }
         }
     }

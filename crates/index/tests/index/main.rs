@@ -10,6 +10,7 @@ mod memory;
 mod model;
 mod reference;
 mod scopes;
+mod starts;
 mod walks;
 mod watchlist;
 
