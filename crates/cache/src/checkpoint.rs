@@ -1,40 +1,44 @@
 //! The checkpoint: a copy of the state on local disk, so that a restart fetches only newer log.
 //!
-//! An old or damaged disk costs at most a download. The file is synced all the same, since a power
+//! It is a *base*, which is a whole snapshot, and the deltas that the cache has applied since. Those are
+//! kept in memory until they are worth a sync, and then appended to a second file, so what a server
+//! writes follows the changes and not the size of the state. One job at a time has the disk, on a spare
+//! thread. Deltas are appended only where the files end with the very state that they were applied to.
+//! After any failure, or any delta that was not kept, the next job therefore writes a new base.
+//!
+//! An old or damaged disk costs at most a download. The files are synced all the same, since a power
 //! cut hits every server at once.
 
 mod conveyor;
+mod due;
+mod files;
 mod format;
 mod impatient;
+#[cfg(test)]
+mod tests;
 
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inforce_files::AtomicFile;
-use inforce_index::Writer;
+use inforce_index::{Pinned, Writer};
 use inforce_protocol::{CertificateId, Head, NodeAddress};
 use tokio::sync::Mutex;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::sync::oneshot::{self, error::TryRecvError};
+use tokio::task::spawn_blocking;
 
-use self::conveyor::Conveyor;
-use self::format::{decode, encode};
-use self::impatient::ImpatientFile;
+use self::due::Due;
+use self::files::{Files, Saved, Unsaved};
+use self::format::{Label, encode};
 pub(crate) use self::impatient::unless_hung;
 use crate::seeds::may_lead_elsewhere;
 use crate::state::State;
 
-/// A checkpoint is due once about this much log would have to be replayed after a restart. Each
-/// cache adds up to 100% of jitter, so that a fleet does not write all at once.
-const REPLAY_BYTES: usize = 2 << 20;
-
-/// The fixed cost of replaying a range, in bytes of delta that would take as long.
-const RANGE_OVERHEAD: usize = 64;
-
-/// The cooldown after a checkpoint, as a multiple of the time that writing it took.
-const COOLDOWN_FACTOR: u32 = 4;
+/// After a base has failed, the next waits this long, and so many times as long as that one took.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+const RETRY_FACTOR: u32 = 4;
 
 /// A disk that takes this long over one step of a start is taken to have hung.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
@@ -42,18 +46,32 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 /// The checkpoint in one data directory, which this process owns.
 #[derive(Default)]
 pub(crate) struct Checkpoints {
-    file: Option<PathBuf>,
+    files: Option<Files>,
     _lock: Option<File>,
-    seeds: Arc<[NodeAddress]>,
-    /// Keeps writing and deleting the file in the order in which they were asked for.
+    seeds: Vec<NodeAddress>,
+    /// Keeps writing and deleting the files in the order in which they were asked for.
     disk: Arc<Mutex<()>>,
     /// How long a load waits for the disk at a time.
     patience: Duration,
     /// Set once a checkpoint has proved useless: on a read-only disk it is still there.
     discarded: bool,
-    bytes_until_due: usize,
-    /// Ends when the last checkpoint is written and its cooldown is over.
-    busy: Option<JoinHandle<()>>,
+    /// What the files held when the last job ended, if that is known.
+    saved: Option<Saved>,
+    /// All deltas since the last job began or the state was loaded, or else none.
+    unsaved: Option<Unsaved>,
+    job: Option<oneshot::Receiver<Outcome>>,
+    due: Due,
+    /// Whether the next base is not to wait for its deltas to grow.
+    wants_base: bool,
+    no_base_until: Option<Instant>,
+}
+
+/// How a job has left the files.
+#[derive(Default)]
+struct Outcome {
+    saved: Option<Saved>,
+    /// Set if it could not write a base.
+    no_base_until: Option<Instant>,
 }
 
 impl Checkpoints {
@@ -71,9 +89,9 @@ impl Checkpoints {
         };
         match unless_hung(PATIENCE, lock).await {
             Ok(lock) => Ok(Self {
-                file: Some(directory.join("checkpoint")),
+                files: Some(Files::within(directory)),
                 _lock: Some(lock),
-                seeds: seeds.into(),
+                seeds,
                 patience: PATIENCE,
                 ..Self::default()
             }),
@@ -85,211 +103,143 @@ impl Checkpoints {
         }
     }
 
-    /// Loads the checkpoint into a new region, if the file exists and passes its checksum.
+    /// Loads the checkpoint into a new region, if its base exists and passes its checksum. Every
+    /// incarnation begins with this, so no delta of the last one is kept.
     pub(crate) async fn load(&mut self, path: Option<&Path>) -> Option<State> {
-        let file = self.file.clone().filter(|_| !self.discarded)?;
-        let file = ImpatientFile::open(file, self.patience);
+        self.unsaved = None;
+        let files = self.files.clone().filter(|_| !self.discarded)?;
+        // A job of the last incarnation may yet add to the files, and they would not end with this state.
+        let stay_as_read = self.is_idle();
         let path = path.map(Path::to_owned);
-        let seeds = Arc::clone(&self.seeds);
-        let loaded = spawn_blocking(move || read(file, path.as_deref(), &seeds)).await.ok()?;
-        match &loaded {
-            Ok(_) => self.postpone(),
+        let patience = self.patience;
+        let seeds = self.seeds.clone();
+        let read = move || {
+            let (state, label, saved) = files.read(path.as_deref(), patience)?;
+            let is_doubtful = may_lead_elsewhere(&seeds, &label.seeds);
+            io::Result::Ok((State { is_doubtful, suppliers: label.suppliers, ..state }, saved))
+        };
+        match spawn_blocking(read).await.ok()? {
+            Ok((state, saved)) => {
+                self.saved = Some(saved);
+                self.unsaved = stay_as_read.then(Unsaved::default);
+                return Some(state);
+            }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => tracing::warn!(%error, "ignoring the checkpoint"),
         }
-        loaded.ok()
+        None
     }
 
-    /// Counts a range that the checkpoint lacks.
-    pub(crate) fn note_range(&mut self, delta_bytes: usize) {
-        self.bytes_until_due = self.bytes_until_due.saturating_sub(delta_bytes + RANGE_OVERHEAD);
+    /// Keeps a delta of so many `sections` that `writer` is about to apply.
+    pub(crate) fn note_range(&mut self, delta: &[u8], sections: usize, writer: &Writer) {
+        let weight = due::weight_of(delta, sections);
+        self.due.note_delta(weight);
+        let most = conveyor::most_held(writer.bytes());
+        self.unsaved.take_if(|it| it.deltas.len() as u64 > most);
+        if let Some(unsaved) = &mut self.unsaved {
+            unsaved.deltas.extend_from_slice(delta);
+            unsaved.weight += weight;
+        }
     }
 
-    /// Starts writing a checkpoint in the background, if one is due. `head` describes `writer`.
+    /// Starts writing in the background, if anything is due. `head` describes `writer`.
     pub(crate) fn write_if_due(
         &mut self,
         head: &Head,
         suppliers: Vec<CertificateId>,
         writer: &Writer,
     ) {
-        let due =
-            self.bytes_until_due == 0 && self.busy.as_ref().is_none_or(JoinHandle::is_finished);
-        let Some(file) = self.file.clone().filter(|_| due) else { return };
-        self.postpone();
-        let head = head.clone();
-        let pinned = writer.pin();
-        let seeds = Arc::clone(&self.seeds);
-        let disk = Arc::clone(&self.disk);
-        let began = Instant::now();
-        self.busy = Some(tokio::spawn(async move {
-            let (loader, conveyor) = conveyor::new(pinned.footprint());
-            spawn_blocking(move || encode(loader, &head, &seeds, &suppliers, pinned));
-            if let Err(error) = on_disk(&disk, move || write(&file, conveyor)).await {
-                tracing::warn!(%error, "could not write a checkpoint: a restart will take longer");
-            }
-            tokio::time::sleep(began.elapsed() * COOLDOWN_FACTOR).await;
-        }));
+        if self.files.is_none() || !self.is_idle() {
+            return;
+        }
+        let now = Instant::now();
+        self.due.tick(now);
+        let whole = self.saved.zip(self.unsaved.as_ref());
+        let is_base_due = (self.wants_base || whole.is_none_or(|it| self.due.base(&it.0)))
+            && self.no_base_until.is_none_or(|until| now >= until);
+        if is_base_due || whole.is_some_and(|it| self.due.appending(it.1.weight)) {
+            let label = Label { head: head.clone(), seeds: self.seeds.clone(), suppliers };
+            self.start_job(label, is_base_due.then(|| writer.pin()));
+        }
     }
 
     /// The directory, if this process has been able to lock it.
     pub(crate) fn directory(&self) -> Option<&Path> {
-        self.file.as_deref()?.parent()
+        self.files.as_ref()?.base.parent()
     }
 
     /// Deletes the checkpoint, and makes the next one due at once.
     pub(crate) fn discard(&mut self) {
         self.discarded = true;
-        self.make_due();
-        let Some(file) = self.file.clone() else { return };
+        self.unsaved = None;
+        let Some(files) = self.files.clone() else { return };
         let disk = Arc::clone(&self.disk);
-        tokio::spawn(async move { on_disk(&disk, || fs::remove_file(file)).await });
+        tokio::spawn(async move { on_disk(&disk, move || files.remove()).await });
     }
 
+    /// Makes a new base due at once.
     pub(crate) fn make_due(&mut self) {
-        self.bytes_until_due = 0;
+        self.wants_base = true;
     }
 
-    fn postpone(&mut self) {
-        self.bytes_until_due = rand::random_range(REPLAY_BYTES..2 * REPLAY_BYTES);
+    /// Takes the outcome of a job that has ended.
+    fn is_idle(&mut self) -> bool {
+        let outcome = match self.job.as_mut().map(oneshot::Receiver::try_recv) {
+            None => return true,
+            Some(Err(TryRecvError::Empty)) => return false,
+            Some(ended) => ended.unwrap_or_default(),
+        };
+        self.job = None;
+        self.saved = outcome.saved;
+        self.wants_base |= outcome.no_base_until.is_some();
+        self.no_base_until = outcome.no_base_until.or(self.no_base_until);
+        true
     }
+
+    /// Appends the deltas even before a new `base`, which takes long and may fail.
+    fn start_job(&mut self, label: Label, base: Option<Pinned>) {
+        let Some(files) = self.files.clone() else { return };
+        let appendable = self.saved.take().zip(self.unsaved.replace(Unsaved::default()));
+        self.wants_base &= base.is_none();
+        let disk = Arc::clone(&self.disk);
+        let (done, outcome) = oneshot::channel();
+        self.job = Some(outcome);
+        tokio::spawn(async move {
+            let conveyor = base.map(|pinned| {
+                let (loader, conveyor) = conveyor::new(pinned.footprint());
+                let label = label.clone();
+                spawn_blocking(move || encode(loader, &label, pinned));
+                conveyor
+            });
+            let work = move || {
+                let began = Instant::now();
+                let saved = appendable
+                    .and_then(|(saved, unsaved)| or_warn(files.append(saved, unsaved, label)));
+                let Some(conveyor) = conveyor else {
+                    return Outcome { saved, no_base_until: None };
+                };
+                let replaced = or_warn(files.replace_base(conveyor));
+                let retry = Instant::now() + RETRY_AFTER.max(began.elapsed() * RETRY_FACTOR);
+                let no_base_until = replaced.is_none().then_some(retry);
+                Outcome { saved: replaced.or(saved), no_base_until }
+            };
+            done.send(on_disk(&disk, work).await.unwrap_or_default())
+        });
+    }
+}
+
+fn or_warn(written: io::Result<Saved>) -> Option<Saved> {
+    let warn = |error: &io::Error| {
+        tracing::warn!(%error, "could not write a checkpoint: a restart will take longer");
+    };
+    written.inspect_err(warn).ok()
 }
 
 /// Does `work` on a spare thread, since the disk may hang, once all earlier work is done.
-async fn on_disk(
+async fn on_disk<T: Send + 'static>(
     disk: &Mutex<()>,
-    work: impl FnOnce() -> io::Result<()> + Send + 'static,
-) -> io::Result<()> {
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
     let _turn = disk.lock().await;
-    spawn_blocking(work).await?
-}
-
-fn write(file: &Path, conveyor: Conveyor) -> io::Result<()> {
-    let mut out = AtomicFile::create(file)?;
-    conveyor.unload(&mut out)?;
-    out.commit()
-}
-
-/// Loads a checkpoint for a cache that has been given `seeds`.
-fn read(file: impl Read, path: Option<&Path>, seeds: &[NodeAddress]) -> io::Result<State> {
-    let (state, old_seeds) = decode(file, path)?;
-    Ok(State { is_doubtful: may_lead_elsewhere(seeds, &old_seeds), ..state })
-}
-
-#[cfg(test)]
-mod tests {
-    use inforce_index::{Delta, Id, Space};
-    use inforce_protocol::{Author, Incarnation, LogPrefix, Origin};
-
-    use super::*;
-
-    /// A checkpoint of a state with one `name` in it, cut between its head and its state.
-    fn halves(file: &Path, entries: usize, name: &str) -> (Vec<u8>, Vec<u8>) {
-        let mut history = LogPrefix::default();
-        (0..entries).for_each(|_| history.append(Author::Leader { term: 1, run_id: 1 }));
-        let mut writer = Writer::create(None, history.origin(), Incarnation([0; 16])).unwrap();
-        let mut delta = Delta::default();
-        delta.set_name(Space::Subject, Id(0), Some(name));
-        writer.apply(&delta.encode(), history.position()).unwrap();
-        let pinned = writer.pin();
-        let (loader, conveyor) = conveyor::new(pinned.footprint());
-        encode(loader, &Head { history, membership: Default::default() }, &[], &[], pinned)
-            .unwrap();
-        write(file, conveyor).unwrap();
-        assert!(read(File::open(file).unwrap(), None, &[]).is_ok());
-        let mut head = fs::read(file).unwrap();
-        let state = head.split_off(head.windows(8).position(|it| it == b"inforceS").unwrap());
-        (head, state)
-    }
-
-    #[tokio::test]
-    async fn a_useless_checkpoint_is_not_loaded_again_although_the_disk_keeps_it() {
-        let directory = tempfile::tempdir().unwrap();
-        let file = directory.path().join("checkpoint");
-        let mut checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).await.unwrap();
-        let (head, state) = halves(&file, 1, "ana");
-        assert!(checkpoints.load(None).await.is_some());
-        checkpoints.discard();
-        while file.exists() {
-            tokio::task::yield_now().await;
-        }
-        fs::write(&file, [head, state].concat()).unwrap();
-        assert!(checkpoints.load(None).await.is_none());
-    }
-
-    /// Opening a named pipe waits for a writer.
-    #[tokio::test]
-    async fn a_checkpoint_on_a_hung_disk_holds_up_no_load() {
-        let directory = tempfile::tempdir().unwrap();
-        let file = directory.path().join("checkpoint");
-        rustix::fs::mkfifoat(rustix::fs::CWD, &file, rustix::fs::Mode::RWXU).unwrap();
-        let checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).await.unwrap();
-        let mut checkpoints = Checkpoints { patience: Duration::from_millis(50), ..checkpoints };
-        let loaded = tokio::time::timeout(Duration::from_secs(30), checkpoints.load(None)).await;
-        File::options().read(true).write(true).open(file).unwrap();
-        assert!(loaded.expect("it waits for the disk").is_none());
-    }
-
-    /// An address without a port fails as a name that does not resolve would, and asks no server.
-    #[tokio::test]
-    async fn a_checkpoint_is_in_doubt_if_no_seed_resolves() {
-        let directory = tempfile::tempdir().unwrap();
-        let file = directory.path().join("checkpoint");
-        let lost = NodeAddress { name: 1.into(), address: "lost".into() };
-        let found = NodeAddress { name: 2.into(), address: "127.0.0.1:1".into() };
-        let writer = Writer::create(None, LogPrefix::default().origin(), Incarnation([0; 16]));
-        let writer = writer.unwrap();
-        let pinned = writer.pin();
-        let (loader, conveyor) = conveyor::new(pinned.footprint());
-        encode(loader, &Head::default(), &[lost.clone(), found.clone()], &[], pinned).unwrap();
-        write(&file, conveyor).unwrap();
-        for (given, is_doubtful) in [(vec![&lost, &found], false), (vec![&lost], true)] {
-            let seeds = crate::config::locate(given.into_iter()).await;
-            let state = read(File::open(&file).unwrap(), None, &seeds).unwrap();
-            assert_eq!(state.is_doubtful, is_doubtful);
-        }
-    }
-
-    #[test]
-    fn a_new_head_over_an_old_state_is_not_loaded() {
-        let directory = tempfile::tempdir().unwrap();
-        let file = directory.path().join("checkpoint");
-        let (_, old_state) = halves(&file, 1, "ana");
-        let (new_head, _) = halves(&file, 2, "bo");
-        fs::write(&file, [new_head, old_state].concat()).unwrap();
-        let error = read(File::open(file).unwrap(), None, &[])
-            .err()
-            .expect("it would skip the changes in between");
-        assert!(error.to_string().contains("is not that of its state"), "{error}");
-    }
-
-    /// The test holds the disk, as a system call that never returns would.
-    #[tokio::test]
-    async fn a_hung_disk_neither_fills_the_region_nor_holds_up_a_reload() {
-        let directory = tempfile::tempdir().unwrap();
-        let file = directory.path().join("checkpoint");
-        let mut checkpoints = Checkpoints::open(Some(directory.path()), Vec::new()).await.unwrap();
-        halves(&file, 1, "ana");
-        let mut writer = Writer::create(None, Origin(1), Incarnation([0; 16])).unwrap();
-        let rename_all = |writer: &mut Writer| {
-            let mut delta = Delta::default();
-            let position = writer.position().next();
-            for id in 0..4_000 {
-                let name = format!("{:x<1000}", format!("{position}-{id}"));
-                delta.set_name(Space::Subject, Id(id), Some(&name));
-            }
-            writer.apply(&delta.encode(), position).unwrap();
-        };
-        rename_all(&mut writer);
-
-        let _hang = Arc::clone(&checkpoints.disk).lock_owned().await;
-        checkpoints.write_if_due(&Head::default(), Vec::new(), &writer);
-        (0..3).for_each(|_| rename_all(&mut writer));
-        let began = Instant::now();
-        while writer.is_pinned() {
-            assert!(began.elapsed() < Duration::from_secs(60), "the pin is still held");
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-        checkpoints.discard();
-        assert!(file.exists(), "the cache's own thread has touched the disk");
-    }
+    spawn_blocking(work).await.ok()
 }

@@ -4,6 +4,7 @@
 //! with 0600, whatever the umask.
 
 mod atomic;
+mod chain;
 mod checked;
 mod directory;
 mod format;
@@ -11,6 +12,7 @@ mod pending;
 mod text;
 
 pub use atomic::{AtomicFile, remove_drafts, write};
+pub use chain::Chain;
 pub use checked::{read_checked, write_checked};
 pub use directory::{create_dir, lock_dir, sync_dir};
 pub use format::{other_format, refuse_other_version};

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use inforce_index::Footprint;
 
+use super::format::Base;
+
 const CHUNK_BYTES: usize = 128 << 10;
 const CHUNKS_AHEAD: usize = 8;
 
@@ -22,7 +24,7 @@ const HELD_AT_LEAST: u64 = 4 << 20;
 /// The end is said aloud, so that a checkpoint that was given up never replaces a whole one.
 enum Chunk {
     Bytes(Vec<u8>),
-    End,
+    End { checksum: u64 },
 }
 
 /// The end that is written to.
@@ -40,14 +42,19 @@ pub(super) fn new(pin: Footprint) -> (Loader, Conveyor) {
     (Loader { chunks, unsent: Vec::new(), pin }, Conveyor(receiver))
 }
 
+/// The memory that a slow disk may cost a state of so many bytes.
+pub(super) fn most_held(state_bytes: u64) -> u64 {
+    (state_bytes / HELD_ONE_IN).max(HELD_AT_LEAST)
+}
+
 impl Loader {
-    pub(super) fn finish(mut self) -> io::Result<()> {
+    pub(super) fn finish(mut self, checksum: u64) -> io::Result<()> {
         self.flush()?;
-        self.send(Chunk::End)
+        self.send(Chunk::End { checksum })
     }
 
     fn send(&self, mut chunk: Chunk) -> io::Result<()> {
-        let most = (self.pin.state_bytes() / HELD_ONE_IN).max(HELD_AT_LEAST);
+        let most = most_held(self.pin.state_bytes());
         loop {
             match self.chunks.try_send(chunk) {
                 Ok(()) => return Ok(()),
@@ -76,10 +83,15 @@ impl Write for Loader {
 
 impl Conveyor {
     /// Writes all that is loaded to `out`. Fails unless the loader finishes.
-    pub(super) fn unload(self, out: &mut impl Write) -> io::Result<()> {
+    pub(super) fn unload(self, out: &mut impl Write) -> io::Result<Base> {
+        let mut bytes = 0;
         for chunk in self.0 {
-            let Chunk::Bytes(bytes) = chunk else { return Ok(()) };
-            out.write_all(&bytes)?;
+            match chunk {
+                Chunk::Bytes(chunk) => {
+                    out.write_all(&chunk).map(|()| bytes += chunk.len() as u64)?
+                }
+                Chunk::End { checksum } => return Ok(Base { bytes, checksum }),
+            }
         }
         Err(io::Error::other(
             "it was given up, since the disk was too slow or the state was replaced",

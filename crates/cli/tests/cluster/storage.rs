@@ -66,8 +66,7 @@ async fn written_once_it_is(
 }
 
 #[tokio::test]
-#[should_panic(expected = "a checkpoint of 5 MB of changes")]
-async fn known_issue_a_checkpoint_has_the_whole_state_and_not_what_changed() {
+async fn a_checkpoint_has_what_changed_and_not_the_whole_state() {
     let cluster = Cluster::start_with(|config| config.nodes = 1).await;
     grow(&cluster, 20).await;
     let data = &cluster.add_servers(1).await.unwrap()[0].data;
