@@ -6,7 +6,7 @@
 
 mod administrator;
 mod clock;
-mod commands;
+pub(crate) mod commands;
 mod event_log;
 mod flags;
 mod geography;

@@ -8,6 +8,7 @@ mod readers;
 mod roamer;
 mod sender;
 mod singles;
+mod starts;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -57,7 +58,8 @@ pub(crate) struct Args {
     /// Put the nodes this far from each other, there and back
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "round_trip")]
     nodes_apart: Option<Duration>,
-    /// How long idle, steady and rate last, and peak before the leader is killed
+    /// How long idle, steady and rate last, peak before the leader is killed, and the rest
+    /// between the import of starts and its first kill
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     length: Duration,
     /// The requests in flight [default: 2000 for rate, 1000 for scim, and all of burst]
@@ -85,9 +87,12 @@ pub(crate) struct Args {
     /// The groups above each person whom offboarding removes
     #[arg(long, default_value_t = 99_000)]
     groups: usize,
-    /// The grants of import and peak
+    /// The grants of import, peak and starts
     #[arg(long, default_value_t = 60_000_000, value_parser = clap::value_parser!(u64).range(1_000..))]
     grants: u64,
+    /// The ceiling for starts, in MB [default: that of the binary]
+    #[arg(long)]
+    ceiling: Option<u64>,
     /// About how many tuples import-tuples has
     #[arg(long, default_value_t = 1_600_000, value_parser = clap::value_parser!(u64).range(1_000..))]
     tuples: u64,
@@ -122,6 +127,8 @@ enum Case {
     Peak,
     /// An identity provider creates, lists and deactivates users
     Scim,
+    /// An import, and then the starts of an agent and of the nodes, a backup and a restore
+    Starts,
 }
 
 pub(crate) fn run(args: &Args, show: &mut dyn FnMut(&Row)) -> Result<Vec<Row>> {
@@ -213,6 +220,7 @@ async fn play(
             report.add(what, singles::impatient(fleet, sender, args).await?);
         }
         Case::Peak => peak::run(fleet, args, report).await?,
+        Case::Starts => starts::run(fleet, args, report).await?,
         Case::Scim => directory::run(fleet, sender, args, report).await?,
     }
     Ok(())

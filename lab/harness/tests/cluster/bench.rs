@@ -269,6 +269,15 @@ async fn clients_turn_to_other_nodes_when_the_leader_is_killed_at_peak() {
     assert_eq!(rows[9]["what"], "a new agent answers");
 }
 
+#[tokio::test]
+async fn an_imported_state_is_loaded_in_every_way() {
+    let lab = Lab::new().await;
+    let size = "--grants 2000 --ceiling 10 --length 100ms --nodes 1 --servers 1";
+    let rows = lab.run(&format!("bench writes starts {size} --scratch . --json")).await.json();
+    assert_eq!(rows[7]["what"], "a rehearsal of its restore");
+    assert!([0, 3, 4, 5, 6, 7].iter().all(|&row| figure(&rows[row], "took") > 0.0), "{rows}");
+}
+
 const UNLEASED: &str = "checks without a lease";
 
 fn figure(row: &Value, name: &str) -> f64 {

@@ -22,7 +22,7 @@ use tokio::time::sleep;
 use crate::bench::data::{Data, Key, Names, Question, SHUFFLE};
 use crate::binaries::ensure_readable;
 
-pub(crate) const TIMEOUT: Duration = Duration::from_secs(1_200);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(3_600);
 const POLL: Duration = Duration::from_millis(10);
 const EXPIRING: u64 = 20_000;
 const BURST: u64 = 20_000;

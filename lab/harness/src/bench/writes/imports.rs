@@ -33,6 +33,13 @@ impl Written {
         Ok(Self { node: by(&fleet.nodes()[0])?, agent: by(&fleet.server(0))? })
     }
 
+    pub(super) fn figures(&self) -> [Figure; 2] {
+        [
+            Figure::bytes("written by a node", self.node as f64),
+            Figure::bytes("by an agent", self.agent as f64),
+        ]
+    }
+
     pub(super) fn each_second_since(&self, earlier: &Self, span: Duration) -> [Figure; 2] {
         let rate = |bytes: u64| bytes as f64 / span.as_secs_f64();
         [
@@ -91,10 +98,5 @@ pub(super) async fn tuples(fleet: &Fleet, tuples: u64) -> Result<Vec<Figure>> {
 }
 
 fn costs(fleet: &Fleet, took: Duration) -> Result<Vec<Figure>> {
-    let Written { node, agent } = Written::read(fleet)?;
-    Ok(vec![
-        Figure::time("took", took),
-        Figure::bytes("written by a node", node as f64),
-        Figure::bytes("by an agent", agent as f64),
-    ])
+    Ok([Figure::time("took", took)].into_iter().chain(Written::read(fleet)?.figures()).collect())
 }

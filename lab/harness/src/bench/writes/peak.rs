@@ -167,7 +167,7 @@ fn figures(waits: &[Wait], span: &Range<Instant>) -> Vec<Figure> {
     times.figures_with_longest()
 }
 
-async fn timed(work: impl Future<Output = Result<()>>) -> Result<Figure> {
+pub(super) async fn timed(work: impl Future<Output = Result<()>>) -> Result<Figure> {
     let began = Instant::now();
     work.await.map(|()| Figure::time("took", began.elapsed()))
 }
