@@ -35,7 +35,7 @@ Each earlier round had added a search for the instances at hand, and the next ro
 | Has a removal that removed nothing missed? | Always | The simplest rule, and it would delete all of `misses.rs`. But the manual tells people to repeat a removal until its sessions have closed, and every job that runs twice would fail. |
 | | **Unless all its names are known** | Kept. It already decided nearly every case that the guesses did, so those went: about 290 lines, and the suggestions for typos. Misses between the same names stay. |
 | Is a block's object misspelt? | Look it up in any case | It mends one instance. |
-| | **The store must have a use for it** | Chosen: a tuple that can grant on it, one that leads on from it, or rows that may. |
+| | **The store must have a use for it** | Chosen: a tuple that can grant on it, one that leads on from it, or rows that may, which is `unverified`. |
 | What is a `join` without a receipt? | Always `unverified` | It fails every feed of a rota that has no right to read. |
 | | **So only while a bound model subtracts memberships twice** | Chosen. It tells such a caller one bit about the models, and nothing about any fact. |
 | Whose is a session from before a rename? | Anybody's, if its name is given up | One leaver's stuck session would spoil every removal, and the node has only a hash of the name. |
@@ -60,6 +60,6 @@ Each earlier round had added a search for the instances at hand, and the next ro
 ## What is missed
 
 - A rename is forgotten with the former names, after 50,000 removals or more. A session that has been stuck for so long then counts only against the old name.
-- A typo in the object of a block goes unnoticed if the application's rows may link to that type.
 - A name that holds nothing when it is deactivated by hand, or that a staged request or an earlier release deactivated, still counts as given up.
-- Only the newest model is asked whether an addition leads through two exclusions, unless the addition is itself a block.
+
+A block on an object that only rows may have, and one that is lifted only under an older model, [were missed at first](bugs/receipt_trusts_rows_and_the_newest_model.md).

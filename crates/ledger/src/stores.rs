@@ -128,6 +128,9 @@ pub struct Model {
     /// Compiled when it is first needed, since neither a check nor a valid tuple does.
     #[serde(skip)]
     pub(crate) plan: OnceLock<Plan>,
+    /// Kept, since the receipt of each tuple asks it of every model.
+    #[serde(skip)]
+    pub(crate) lifting: OnceLock<BTreeSet<Id>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -391,6 +394,12 @@ impl Model {
     /// What that compiles to.
     pub fn plan(&self) -> &Plan {
         self.plan.get_or_init(|| Plan::compile(&self.json).expect("a valid model stays valid"))
+    }
+
+    /// The labels whose tuples can lift a block.
+    pub(crate) fn lifting(&self) -> &BTreeSet<Id> {
+        let label = |place: usize| Id(self.labels[place]);
+        self.lifting.get_or_init(|| self.plan().lifting().into_iter().map(label).collect())
     }
 
     /// The id in the index of each of its plan's labels.

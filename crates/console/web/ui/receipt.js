@@ -118,7 +118,7 @@ function unseen({ store, supplied, model }) {
   }
   return [
     ["In the store ", name(store), ", rows may still give access through ", name(supplied)],
-    ". Look at the application's rows, or suspend the person.",
+    ". Look at the application's rows and at the object's spelling, or suspend the person.",
   ];
 }
 

@@ -121,6 +121,7 @@ impl Batch<'_> {
                 conditions: conditions.collect(),
                 admitted,
                 plan: OnceLock::new(),
+                lifting: OnceLock::new(),
                 ..**model
             });
         }

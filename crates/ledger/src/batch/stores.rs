@@ -185,7 +185,19 @@ impl Batch<'_> {
         let id = id.to_owned();
         let json = json.to_owned();
         let plan = OnceLock::new();
-        Model { id, json, nth, record: record.0, definitions, labels, conditions, admitted, plan }
+        let lifting = Default::default();
+        Model {
+            id,
+            json,
+            nth,
+            record: record.0,
+            definitions,
+            labels,
+            conditions,
+            admitted,
+            plan,
+            lifting,
+        }
     }
 
     /// Gives the store this label, with all that the new model asks of it.

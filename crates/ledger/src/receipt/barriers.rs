@@ -7,7 +7,7 @@ use super::overlay::Overlay;
 use super::paths::Paths;
 use super::{STEPS, STEPS_PER_CHANGE};
 use crate::reads::from_user;
-use crate::stores::{Store, Stores};
+use crate::stores::{Model, Store, Stores};
 use crate::{Op, Pin};
 
 /// The relations that lead from a tuple's user to its object.
@@ -53,15 +53,13 @@ impl Pin {
         changes.iter().map(leads_to_one).collect()
     }
 
-    /// Whether the newest model of some bound store subtracts a relation that subtracts a membership.
+    /// Whether any model of some bound store subtracts a relation that subtracts a membership.
     pub fn joins_may_lift_blocks(&self) -> bool {
         let stores = &self.stores;
         stores.by_id.values().any(|store| {
-            let Some((copy, model)) = stores.copy_of(store).zip(store.model(None)) else {
-                return false;
-            };
+            let Some(copy) = stores.copy_of(store) else { return false };
             stores.has_blocks(store)
-                && model.plan().lifting().iter().any(|&it| copy.labels.contains(&model.labels[it]))
+                && store.models().flat_map(Model::lifting).any(|it| copy.labels.contains(&it.0))
         })
     }
 }

@@ -7,7 +7,7 @@ use inforce_model::{ALL_GROUPS, Plan, Populated};
 
 use super::Baseline;
 use crate::Op;
-use crate::stores::{Label, Store, Stores};
+use crate::stores::{Label, Model, Store, Stores};
 
 /// The store whose blocks `changes` could lift all at once, by a new model or by its binding.
 pub(super) fn remodelled<'a>(stores: &'a Stores, changes: &[Op<'_>]) -> Option<&'a Store> {
@@ -82,10 +82,10 @@ impl Baseline {
         let model = store.model(None).filter(|_| labels().next().is_some())?;
         if let Op::Bind { relation, .. } = *op {
             let bound = format!("group#{relation}@");
-            let plan = model.plan();
+            let is_bound = |id: &Id| self.stores.label_in(store, *id).name.starts_with(&bound);
             let lifts = store.binding.is_none()
                 && labels().any(|it| it.can_deny)
-                && plan.lifting().iter().any(|&it| plan.labels[it].name.starts_with(&bound));
+                && store.models().flat_map(Model::lifting).any(is_bound);
             return lifts.then(|| Finding::bare(0));
         }
         let conditional = labels().filter(|it| it.has_conditions).map(|it| it.name.as_str());

@@ -8,7 +8,7 @@ use std::borrow::Cow;
 use std::iter::successors;
 
 use foldhash::HashMap;
-use inforce_api::{ADOPTABLE, DEACTIVATED, Receipt};
+use inforce_api::{ADOPTABLE, DEACTIVATED, Receipt, Unseen};
 use inforce_index::{Edge, Id, Relation, Space, View};
 use inforce_model::{User, spellings};
 
@@ -17,7 +17,8 @@ use super::overlay::Overlay;
 use super::{Register, STEPS, STEPS_PER_CHANGE};
 use crate::case::people::{is_person, others_called};
 use crate::former::{FormerNames, Past};
-use crate::stores::supply::user_type;
+use crate::stores::Label;
+use crate::stores::supply::{relation_of, user_type};
 use crate::{Op, TupleKey};
 
 /// All that can show what a name is.
@@ -41,6 +42,7 @@ impl Evidence<'_> {
                 _ => vouches(),
             };
             if is_vouched_for {
+                self.block_on_rows(change, op).into_iter().for_each(|it| receipt.note_unseen(it));
                 continue;
             }
             if self.states.iter().any(|it| it.is_exhausted()) {
@@ -58,7 +60,7 @@ impl Evidence<'_> {
             Op::WriteTuple { tuple, tombstone: false, .. } => {
                 !self.states[1].is_block(tuple)
                     || (self.is_user(tuple)
-                        && self.has_use_for_block(tuple)
+                        && (self.has_use_for_block(tuple) || self.rows_with(tuple).is_some())
                         && !self.is_on_abandoned(tuple))
             }
             Op::DeleteTuple { tuple, .. } if has_changed() || self.stood(tuple).is_some() => {
@@ -181,7 +183,7 @@ impl Evidence<'_> {
     }
 
     /// Whether the store has a tuple that can grant on the object of a block, or one that leads on from
-    /// there, or the application's rows may. A tuple that can grant may itself bring a new object.
+    /// there. A tuple that can grant may itself bring a new object.
     fn has_use_for_block(&self, key: TupleKey<'_>) -> bool {
         let state = self.states[1];
         let stores = state.stores;
@@ -198,17 +200,30 @@ impl Evidence<'_> {
             object
                 .is_some_and(|id| self.states.iter().any(|it| it.labels(relation, id).any(is_use)))
         };
-        let may_be_in_rows = || {
-            let kind = key.object.split(':').next();
-            state.glance(store.labels.len() / 8);
-            let labels = store.labels.iter().take_while(|_| !state.is_exhausted());
-            let mut supplied = labels.map(|id| &stores.labels[id]).filter(|it| it.is_supplied);
-            supplied.any(|it| it.name.split('#').next() == kind || Some(&*user_type(it)) == kind)
-        };
         stores.label_in(store, home.label).can_grant
             || [Relation::Users, Relation::Usersets].into_iter().any(|it| has_tuple(it, true))
             || NAMING.into_iter().any(|it| has_tuple(it, false))
-            || may_be_in_rows()
+    }
+
+    /// A supplied relation by which the application's rows may have a use for the object of `key`.
+    fn rows_with(&self, key: TupleKey<'_>) -> Option<&Label> {
+        let state = self.states[1];
+        let store = state.stores.find(key.store)?;
+        let kind = key.object.split(':').next();
+        state.glance(store.labels.len() / 8);
+        let labels = store.labels.iter().take_while(|_| !state.is_exhausted());
+        let mut supplied = labels.map(|id| &state.stores.labels[id]).filter(|it| it.is_supplied);
+        supplied.find(|it| it.name.split('#').next() == kind || Some(&*user_type(it)) == kind)
+    }
+
+    /// Only the rows can tell a block on an object that nothing else mentions from one that is misspelt.
+    fn block_on_rows(&self, change: u32, op: &Op<'_>) -> Option<Unseen> {
+        let Op::WriteTuple { tuple, tombstone: false, .. } = *op else { return None };
+        let state = self.states[1];
+        (state.is_block(tuple) && !self.has_use_for_block(tuple)).then_some(())?;
+        let store = state.stores.name_for(state.stores.find(tuple.store)?);
+        let supplied = self.rows_with(tuple).map(|it| relation_of(&it.name).to_owned());
+        Some(Unseen { change, store, supplied, model: None })
     }
 
     fn is_on_abandoned(&self, key: TupleKey<'_>) -> bool {

@@ -27,7 +27,7 @@ impl Scene<'_> {
             Change::BindGroups { store, is_bound: true } => {
                 let old = &self.before.world.stores[&store];
                 return !old.is_bound
-                    && old.models.last().is_some_and(Model::subtracts_twice)
+                    && old.models.iter().any(Model::subtracts_twice)
                     && old.tuples.keys().any(|&it| old.can_deny(it));
             }
             _ => return false,

@@ -112,7 +112,7 @@ impl Scene<'_> {
         let [Change::Join(_) | Change::WriteTuple(_)] = changes else { return None };
         self.lost().find_map(|lost| {
             let Check::Tuple(venue, block) = lost else { return None };
-            (is_of_person(lost) && !lost.is_pinned()).then_some(())?;
+            is_of_person(lost).then_some(())?;
             let readers = self.after.world.model(venue)?.readers(Key::of(block));
             let subtracting = readers.into_iter().filter(|it| it.is_subtracted);
             let mut checks = subtracting

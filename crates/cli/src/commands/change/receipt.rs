@@ -138,7 +138,7 @@ fn of_unseen(Unseen { store, supplied, model, .. }: &Unseen) -> String {
     }
     format!(
         "rows may still give access through {} in the store {store}, which no node can see: look \
-         at the application's rows, or use `inforce suspend`",
+         at the application's rows and at the object's spelling, or use `inforce suspend`",
         harmless(supplied.as_deref().unwrap_or("a supplied relation"))
     )
 }

@@ -4,8 +4,6 @@
 //! those, and the proof follows only the kinds of tuple that can lead through both. It fails wherever
 //! they do, whoever is in the team. A search then only seeks an example of who got in.
 
-use std::rc::Rc;
-
 use foldhash::{HashMap, HashSet};
 use inforce_api::Finding;
 use inforce_index::relate::Scope;
@@ -21,12 +19,11 @@ use crate::receipt::claims::{Claim, Intent};
 use crate::stores::proof::spelling;
 use crate::stores::{Model, Store};
 
-/// A store whose newest model lets some tuples lift a block.
+/// A model that lets some tuples lift a block. Any check may pin it, although it is not its store's newest.
+#[derive(Clone, Copy)]
 struct Venue<'a> {
     store: &'a Store,
     model: &'a Model,
-    /// The labels of those tuples.
-    lifting: HashSet<Id>,
 }
 
 /// A relation on the object of a tuple.
@@ -49,12 +46,10 @@ impl<'a> Judge<'a> {
     /// Reports each new tuple that may lift a block.
     pub(super) fn lifts(&mut self, claims: &[Claim]) {
         let mut venues = HashMap::default();
-        let mut known = HashMap::default();
         let mut unproved = Vec::new();
         for &Claim { change, intent, .. } in claims {
             let Intent::Tuple { tuple, is_written: true } = intent else { continue };
-            let venues =
-                venues.entry(tuple.to).or_insert_with(|| self.venues(tuple.to, &mut known));
+            let venues = venues.entry(tuple.to).or_insert_with(|| self.venues(tuple.to));
             if venues.as_ref().is_ok_and(Vec::is_empty)
                 || !self.state.contains(tuple)
                 || self.receipt.unchanged.binary_search(&change).is_ok()
@@ -62,50 +57,48 @@ impl<'a> Judge<'a> {
                 continue;
             }
             let mut is_proved =
-                |it: &Rc<Venue<'_>>| self.lifted(it, tuple).is_ok_and(|it| it.is_empty());
+                |it: &Venue<'_>| self.lifted(it, tuple).is_ok_and(|it| it.is_empty());
             if !venues.as_ref().is_ok_and(|all| all.iter().all(&mut is_proved)) {
                 self.receipt.now_allowed.push(Finding::bare(change));
                 unproved.extend((unproved.len() < EXAMPLES).then_some((change, tuple)));
             }
         }
         for (change, tuple) in unproved {
-            let mut venues = venues[&tuple.to].iter().flatten();
+            // A finding's check names no model.
+            let is_newest =
+                |it: &&Venue<'_>| it.store.model(None).is_some_and(|new| new.nth == it.model.nth);
+            let mut venues = venues[&tuple.to].iter().flatten().filter(is_newest);
             let example = venues.find_map(|it| self.example(change, it, tuple).ok().flatten());
             self.receipt.now_allowed.extend(example);
         }
     }
 
-    /// The stores in which a tuple of `label` can lift a block. Those `known` go by their models' numbers.
-    fn venues(
-        &self,
-        label: Id,
-        known: &mut HashMap<u64, Rc<Venue<'a>>>,
-    ) -> Result<Vec<Rc<Venue<'a>>>, Unchecked> {
+    /// The models under which a tuple of `label` can lift a block, with each store's newest first.
+    fn venues(&self, label: Id) -> Result<Vec<Venue<'a>>, Unchecked> {
         let stores = self.state.stores;
         let mut venues = Vec::new();
         for store in stores.readers(label) {
-            let Some(model) = store.model(None) else { continue };
-            if !known.contains_key(&model.nth) {
-                // An exemption cannot deny, but its store has something that can.
-                self.state.glance(store.labels.len() / 8);
-                if !self.state.is_exhausted() && !stores.has_blocks(store) {
-                    continue;
-                }
-                self.state.glance(model.json().len());
-                unchecked_if(self.state.is_exhausted())?;
+            // An exemption cannot deny, but its store has something that can.
+            self.state.glance(store.labels.len() / 8);
+            if !self.state.is_exhausted() && !stores.has_blocks(store) {
+                continue;
             }
-            let venue = known.entry(model.nth).or_insert_with(|| {
-                let lifting = model.plan().lifting().into_iter().map(|it| Id(model.labels[it]));
-                Rc::new(Venue { store, model, lifting: lifting.collect() })
-            });
-            venues.extend(venue.lifting.contains(&label).then(|| venue.clone()));
+            for model in store.models() {
+                self.state.glance(model.lifting.get().map_or(model.json().len(), |_| 1));
+                unchecked_if(self.state.is_exhausted())?;
+                let is_new =
+                    |it: &Venue<'_>| it.store.id != store.id || it.model.json() != model.json();
+                if model.lifting().contains(&label) && venues.last().is_none_or(is_new) {
+                    venues.push(Venue { store, model });
+                }
+            }
         }
         Ok(venues)
     }
 
     /// The relations that subtract one which subtracts `tuple`, by the definition that it is followed to.
     fn lifted(&mut self, venue: &Venue<'_>, tuple: Edge) -> Result<Vec<Lifted>, Unchecked> {
-        let Venue { store, model, .. } = *venue;
+        let Venue { store, model } = *venue;
         let spelling = spelling(self.state, store.as_own(tuple));
         let user = spelling.tuple().user;
         let userset =
@@ -126,7 +119,7 @@ impl<'a> Judge<'a> {
         venue: &Venue<'_>,
         tuple: Edge,
     ) -> Result<Option<Finding>, Unchecked> {
-        let Venue { store, model, .. } = *venue;
+        let Venue { store, model } = *venue;
         let stores = self.state.stores;
         let spelling = spelling(self.state, store.as_own(tuple));
         for Lifted { via, sites } in self.lifted(venue, tuple)? {
@@ -149,11 +142,12 @@ impl<'a> Judge<'a> {
     /// It fails if the application's rows may have further ones.
     fn sites(
         &mut self,
-        Venue { store, model, lifting }: &Venue<'_>,
+        Venue { store, model }: &Venue<'_>,
         tuple: Edge,
         via: Option<usize>,
     ) -> Result<Vec<Site>, Unchecked> {
         let state = self.state;
+        let lifting = model.lifting();
         let leaves = self.leaves(model);
         let mut sites = Vec::new();
         let mut seen = HashSet::default();
@@ -193,7 +187,7 @@ impl<'a> Judge<'a> {
     fn gain(
         &mut self,
         change: u32,
-        &Venue { store, model, .. }: &Venue<'_>,
+        &Venue { store, model }: &Venue<'_>,
         sites: &[Site],
         user: User<'_>,
     ) -> Result<Option<Finding>, Unchecked> {

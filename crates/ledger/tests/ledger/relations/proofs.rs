@@ -1,7 +1,7 @@
 //! A verdict goes by the facts and the rules, whatever their names, and whoever a search happens to find.
 
 use inforce_api::WriteVerdict::{self, AccessRemains, Unverified, Verified};
-use inforce_api::{WriteRequest, time};
+use inforce_api::{Ulid, WriteRequest, time};
 use inforce_ledger::Request;
 use serde_json::{Value, json};
 
@@ -193,21 +193,23 @@ fn a_suspension_shares_the_doubt_of_an_earlier_one_only_if_that_lies_under_it() 
     assert_eq!(node.receipt(suspensions.into()).unverified, [0, 3]);
 }
 
+const EXEMPTIONS: [&str; 2] =
+    ["group#member: [user,group#member]", "chart#exempt: [user,group#member]"];
+
 /// Its readers are `treats but not (blocked but not exempt)`, and Ana is blocked.
-fn clinic_with_exemptions() -> Node {
-    let more = ["group#member: [user,group#member]", "chart#exempt: [user,group#member]"];
-    let mut model = Model::parse(&[&CLINIC[..], &more].concat()).json();
+fn clinic_with_exemptions() -> (Node, Ulid) {
+    let mut model = Model::parse(&[&CLINIC[..], &EXEMPTIONS].concat()).json();
     let named = |relation| json!({"computedUserset": {"relation": relation}});
     let but = |base, subtract| json!({"difference": {"base": base, "subtract": subtract}});
     let types = model["type_definitions"].as_array_mut().unwrap();
     let chart = types.iter_mut().find(|it| it["type"] == "chart").unwrap();
     chart["relations"]["reader"] = but(named("treats"), but(named("blocked"), named("exempt")));
     let mut node = Node::new();
-    node.model(&model).unwrap();
+    let model = node.model(&model).unwrap();
     let tuples =
         ["user:ana treats chart:1", "user:ana blocked chart:1", "group:er#member exempt chart:1"];
     node.write(tuples).unwrap();
-    node
+    (node, model)
 }
 
 #[test]
@@ -220,7 +222,7 @@ fn an_exemption_lifts_a_block_by_a_tuple_a_join_or_a_binding() {
         (&bind, join("group/night"), false),
         (&join("group/er"), bind.clone(), true),
     ] {
-        let mut node = clinic_with_exemptions();
+        let (mut node, _) = clinic_with_exemptions();
         node.send(json!([first])).unwrap();
         node.settle();
         let receipt = node.receipt(json!([then]));
@@ -242,6 +244,51 @@ fn a_grant_or_a_tuple_whose_time_has_passed_needs_known_names_as_a_removal_does(
             node.now_ms = 2_000;
             ended["expires_at"] = json!(time(1_000));
             assert_eq!(node.receipt(json!([ended])).verdict(), expected, "{ended}");
+        }
+    }
+}
+
+#[test]
+fn a_block_on_an_object_that_only_rows_may_have_is_unseen() {
+    let mut node = clinic(&["user:zed treats chart:1", "user:bo staff ward:4"]);
+    node.send(json!([{"op": "supply", "store": "s", "relation": "chart#ward"}])).unwrap();
+    for (tuple, expected) in [
+        ("user:zed blocked chart:1", Verified),
+        ("user:zed blocked chart:l", Unverified),
+        ("user:zed barred ward:4", Verified),
+        ("user:zed barred ward:04", Unverified),
+    ] {
+        for _ in 0..2 {
+            let receipt = node.receipt(json!([change("write_tuple", tuple)]));
+            assert_eq!(receipt.verdict(), expected, "{tuple}");
+            let supplied = receipt.unseen.first().and_then(|it| it.supplied.as_deref());
+            assert_eq!(supplied, (expected == Unverified).then_some("chart#ward"), "{tuple}");
+            assert!(receipt.reached_nobody.is_empty(), "{tuple}");
+        }
+    }
+}
+
+#[test]
+fn an_exemption_that_only_an_older_model_has_lifts_a_block_until_that_is_retired() {
+    let bind = json!({"op": "bind_groups", "store": "s", "relation": "member"});
+    let join = json!({"op": "join", "subject": "ana", "group": "group/er"});
+    let exempt = change("write_tuple", "user:ana exempt chart:1");
+    for (first, then) in [(&bind, &exempt), (&bind, &join), (&join, &bind)] {
+        for is_retired in [false, true] {
+            let (mut node, older) = clinic_with_exemptions();
+            node.model(&Model::parse(&[&CLINIC[..], &EXEMPTIONS].concat()).json()).unwrap();
+            if is_retired {
+                node.send(json!([{"op": "retire_model", "store": "s", "model": older}])).unwrap();
+            }
+            node.send(json!([first])).unwrap();
+            node.settle();
+            let receipt = node.receipt(json!([then]));
+            node.settle();
+            assert_eq!(node.check("user:ana reader chart:1"), Ok(false), "{then}");
+            let pinned = node.check_pinned(Some(&older.to_string()), "user:ana reader chart:1");
+            assert_eq!(pinned == Ok(true), !is_retired, "{then}");
+            assert_eq!(receipt.waivable == [0], !is_retired, "{then}");
+            assert_eq!(node.ledger.pin().joins_may_lift_blocks(), !is_retired);
         }
     }
 }

@@ -250,6 +250,11 @@ fn without_a_receipt_a_join_is_in_doubt_only_while_a_bound_model_subtracts_a_mem
     assert!(node.ledger.pin().joins_may_lift_blocks());
     let once = ["group#member: [user,group#member]", "chart#blocked: [team#member,group#member]"];
     node.model(&Model::parse(&[&CLINIC[..], &once].concat()).json()).unwrap();
+    assert!(node.ledger.pin().joins_may_lift_blocks(), "a check may pin an older model");
+    let pin = node.ledger.pin();
+    for older in pin.store("s").unwrap().models().skip(1) {
+        node.send(json!([{"op": "retire_model", "store": "s", "model": older.id()}])).unwrap();
+    }
     assert!(!node.ledger.pin().joins_may_lift_blocks());
 }
 
