@@ -1,11 +1,14 @@
-# As loader criteria, a filter misses one side of a self-join
+# As loader criteria, a filter missed one side of a self-join
 
-State: open.
+State: mended.
 
 **How it showed.** An independent tester gave a filter to SQLAlchemy's `with_loader_criteria(Chart, …, include_aliases=True)`, and joined an alias of `Chart` with an `ON` clause of their own. The alias's rows were listed unfiltered. A condition written by hand fared the same, in SQLAlchemy 2.1.11.
 
-**Cause.** SQLAlchemy does not apply the condition to that alias. The filter is right where it stands, and does not know that it was meant for more.
+**Cause.** SQLAlchemy adds the condition to that `ON` clause without turning it to the alias, so it tests the first table twice. Without `include_aliases`, which is the default, it passes over every alias.
 
-**Fix.** None. Refusing every self-join beside a filter would refuse many right queries. Give the alias a filter of its own, in `where`.
+**Fix.** We first thought that a filter cannot know that it was meant for more, and that only refusing every self-join would do. But SQLAlchemy annotates what it takes from loader criteria. A filter that finds itself so annotated now demands a filter on each copy of its table in the statement, other than one that a `via` column reads. Otherwise it raises `BadArgument`.
+Turning the misplaced condition to the alias would have mended only the first of the two causes.
 
-**Test.** `test_sqlalchemy_applies_loader_criteria_to_both_sides_of_a_self_join` in `sdks/conformance/test_python_sql.py`, which is expected to fail.
+Without `include_aliases`, a query that reads nothing but an alias never compiles the filter, so nothing of ours runs. That is what the option means, and the manual says to set it.
+
+**Test.** `test_sqlalchemys_loader_criteria_filter_each_side_of_a_self_join_or_raise` in `sdks/conformance/test_python_sql.py`.

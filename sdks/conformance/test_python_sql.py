@@ -953,11 +953,29 @@ def test_django_is_exact_for_the_join_that_it_runs_or_refuses(engine):
         assert list(hers(store.plan(user, "reads", "chart").django(id="file__pk"))) == listed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLAlchemy leaves the alias out")
-def test_sqlalchemy_applies_loader_criteria_to_both_sides_of_a_self_join(engines):
+@pytest.mark.parametrize("include_aliases", [False, True])
+def test_sqlalchemys_loader_criteria_filter_each_side_of_a_self_join_or_raise(
+    engines, include_aliases
+):
     store = store_of(["ward"], [("user:a", "reads", f"chart:{it}") for it in (1, 2)])
-    visible = store.plan("user:a", "reads", "chart").sqlalchemy(id=Chart.id)
+    plan = store.plan("user:a", "reads", "chart")
+    visible = plan.sqlalchemy(id=Chart.id)
+    criteria = orm.with_loader_criteria(Chart, visible, include_aliases=include_aliases)
     following = orm.aliased(Chart)
-    query = sa.select(following.id).select_from(Chart).join(following, following.id == Chart.id + 1)
-    criteria = orm.with_loader_criteria(Chart, visible, include_aliases=True)
-    assert ids(engines["sqlite"], query.options(criteria)) == [2]
+    follows = following.id == Chart.id + 1
+    shown = sa.select(following.id)
+    for query, is_reached in [
+        (shown.select_from(Chart).join(following, follows), False),
+        (shown.select_from(Chart).outerjoin(following, follows), False),
+        (shown.join_from(Chart, following, follows), False),
+        (shown.where(follows, Chart.id > 0), include_aliases),
+        (shown.select_from(orm.join(Chart, following, follows)).where(Chart.id > 0), include_aliases),
+        (sa.select(Chart.id + 1).join(following, follows), False),
+    ]:
+        if is_reached:
+            assert ids(engines["sqlite"], query.options(criteria)) == [2], query
+        else:
+            with pytest.raises(inforce.BadArgument, match="its own filter"):
+                ids(engines["sqlite"], query.options(criteria))
+        mended = query.where(plan.sqlalchemy(id=following.id))
+        assert ids(engines["sqlite"], mended.options(criteria)) == [2], query

@@ -70,6 +70,9 @@ def _compile(row: OneRow, compiler: SQLCompiler, **options: Any) -> str:
                     )
                 for it in read:
                     statement.check(name.name, it.table, isinstance(column, Via))
+                    statement.vias |= _names([it]) if isinstance(column, Via) else set()
+            if "for_loader_criteria" in row._annotations:
+                statement.check_aliases()
     return "1 = 1"
 
 
@@ -149,6 +152,8 @@ class _Statement:
         joins = [it for it in froms if isinstance(it, sa.Join)]
         where = getattr(statement, "_where_criteria", ())
         self.conditions = [*where, *(it.onclause for it in joins)]
+        self.froms = froms
+        self.vias: set[str] = set()
         own = _names(froms)
         around = _names(entry["correlate_froms"]) - own
         self.joined = _joined_to(self.home, entry)
@@ -171,6 +176,18 @@ class _Statement:
                 f"{name} reads another alias of the rows' table than id does: give both from the "
                 "same one, or plan it with `via` if it is another row's"
             )
+
+    def check_aliases(self) -> None:
+        """Loader criteria are meant for each copy of the table, and SQLAlchemy passes some over."""
+        demands = _parts(self.conditions, (operators.and_,))
+        filtered = self.home | self.vias | _names(it for it in demands if isinstance(it, OneRow))
+        for table in self.froms:
+            is_copy = isinstance(table, sa.Table | sa.Alias) and _ids_in(table, self.ids)
+            if is_copy and table.name not in filtered:
+                _refuse(
+                    "the loader criteria do not reach an alias of their table: give that its own "
+                    "filter, as in where(plan.sqlalchemy(id=alias.id))"
+                )
 
     def _equates(self, *columns: Any) -> bool:
         demands = _parts(self.conditions, (operators.and_,))
