@@ -47,4 +47,4 @@ A server that dies within 10 s of its last session is missing although nothing i
 
 - An agent of release 0.3 never goes on record, and no agent does before the cluster is at version 13.
 - A server's next agent knows nothing of the last one's stuck sessions, and clears them.
-- A restore brings back the record of its backup. Agents that are still running correct it. Others need striking off, or are forgotten. That is [an open bug](bugs/restore_misjudges_missing_servers.md).
+- A restore or a forced `excuse` may lose entries, so it [replaces the record by a stand-in](bugs/restore_misjudges_missing_servers.md), which only an operator can strike off.

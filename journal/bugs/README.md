@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 11 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 478 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 9 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 481 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
 
@@ -368,11 +368,12 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A removal counted the stuck sessions of the wrong people](session_is_sought_under_one_name.md) | mended |
 | [`--expires 12h` went by the client's clock](span_goes_by_the_clients_clock.md) | mended |
 | [A write was verified wherever a search had not looked](verdict_rests_on_a_search.md) | mended |
-| [A restore forgets a silent server's session, and misses a healthy server](restore_misjudges_missing_servers.md) | **open** |
+| [A restore forgot a silent server's session, and missed a healthy server](restore_misjudges_missing_servers.md) | mended |
 | [After two lost renames, a repeated revocation hit another holder of the name](revocation_hits_another_holder_of_the_name.md) | mended |
 | [After 1 s of silence from its agent, a process's stuck sessions were forgotten](silence_forgets_open_sessions.md) | mended |
 | [An undo let a leaver back in whose removal had been refused, or spelt otherwise](undo_revives_whom_a_refusal_left_in.md) | mended |
-| [As loader criteria, a filter misses one side of a self-join](loader_criteria_miss_an_alias.md) | **open** |
+| [As loader criteria, a filter missed one side of a self-join](loader_criteria_miss_an_alias.md) | mended |
+| [A receipt took rows on trust, and asked only the newest model who got in](receipt_trusts_rows_and_the_newest_model.md) | mended |
 
 ## Crashes and hangs
 

@@ -9,7 +9,7 @@ A model that wrote none of this code read the manual and the source, and then tr
 | [Every client made its agent forget stuck sessions after 1 s of silence](../bugs/silence_forgets_open_sessions.md). | mended |
 | [Python confirmed a cancelled block whose thread or task worked on](../bugs/session_works_on_after_its_receipt.md). | mended |
 | [The command of a killed `inforce hold` worked on after a verified receipt](../bugs/killed_hold_leaves_command.md). | mended |
-| A restore without `--replay` forgot a paused server whose stuck session began after the backup, so a removal was `verified`. It also listed as missing a healthy server that had been restarted since the backup. With `--replay` both were right. | [open](../bugs/restore_misjudges_missing_servers.md) |
+| A restore without `--replay` forgot a paused server whose stuck session began after the backup, so a removal was `verified`. It also listed as missing a healthy server that had been restarted since the backup. With `--replay` both were right. | [mended](../bugs/restore_misjudges_missing_servers.md) |
 | A server that reached its relays but no node refused holds for want of "a lease", while its checks passed. | The message names both causes. |
 
 ## Missing servers

@@ -63,7 +63,7 @@ pub use message::{
 pub use name::{
     BadName, CacheName, CertificateId, Incarnation, NodeName, RelayId, RelayName, SiteName,
 };
-pub use on_record::{AgentId, HoldsStatement, Recorded, Stint};
+pub use on_record::{AgentId, HoldsStatement, Recorded, Stint, UNKNOWN_SERVERS};
 pub use policy::tuning::DEFAULT_LONGEST_LEASE;
 pub use position::Position;
 pub use reason::Reason;

@@ -5,6 +5,11 @@
 //! hold, and take it off after its last session. An agent that is on record and on no roll is *missing*,
 //! and no removal is verified meanwhile. Nothing waits for it. The record outlasts every restart, so a
 //! server that never returns stays missing until an operator strikes it off.
+//!
+//! A restore or a forced excuse may lose entries, so its record may lack an agent or keep one that has gone.
+//! The new history therefore begins with a stand-in for all of them. Running agents go on record anew, and
+//! the stand-in is missing until an operator, who alone can know of a silent server, strikes it off. A
+//! cluster in which no server has ever had leave to hold is spared that.
 
 use std::fmt;
 
@@ -12,11 +17,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Incarnation, Origin, Position};
 
+/// The server under whose name the [stand-in](AgentId::STAND_IN) is missing.
+pub const UNKNOWN_SERVERS: &str = "unknown-servers";
+
 /// A random name of an agent's process. Each of its incarnations ends with it, so rolls name it too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AgentId(pub u64);
 
 impl AgentId {
+    /// Stands for the agents of which a new history has lost track. No roll can speak for it.
+    pub const STAND_IN: Self = Self(0);
+
     /// The process whose incarnation `cache` is.
     pub fn of(cache: Incarnation) -> Self {
         Self((u128::from_le_bytes(cache.0) >> 64) as u64)
@@ -70,7 +81,7 @@ pub struct HoldsStatement {
     pub origin: Origin,
     /// Itself, or the one that its server had before.
     pub agent: AgentId,
-    /// Whether that may have sessions.
+    /// Whether that may have sessions. The default says only that its server has leave to hold.
     pub stint: Stint,
 }
 

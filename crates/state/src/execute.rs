@@ -300,6 +300,9 @@ impl State {
                     if let Administration::StrikeOff { server, agents } = &act.action {
                         self.on_record.strike_off(*server, agents);
                     }
+                    if let Administration::Restore {} = act.action {
+                        self.lose_track_of_agents(position);
+                    }
                     if self.mode.held && matches!(act.action, Administration::Release {}) {
                         self.settle_left_out(position, &mut consequences.delta)?;
                     }

@@ -8,7 +8,7 @@ use inforce_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::State;
+use crate::{Edition, State};
 
 /// What an operator meant by founding a history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +66,13 @@ impl State {
             self.founding_kind = FoundingKind::Ordinary;
         }
         self.set_membership(nodes, roster);
+    }
+
+    /// L8: the history that begins here may lack entries. Even a seal does not stop those of agents.
+    pub(crate) fn lose_track_of_agents(&mut self, position: Position) {
+        if self.edition() >= Edition::Fourth {
+            self.on_record.lose_track(position);
+        }
     }
 
     /// Only if the same voters go on as these `nodes`. A restore's have no business with the old ones.

@@ -309,6 +309,7 @@ impl State {
             Body::Excused { stamp, excusal } => {
                 self.head.history.append(Author::Consensus { term, content: b"excused" });
                 consequences.news.push(self.record_of(position, *stamp, excusal)?.into());
+                self.lose_track_of_agents(position);
             }
             Body::Proposed { stamp, command } => {
                 self.head.history.append(Author::Leader { term, run_id: stamp.run_id });

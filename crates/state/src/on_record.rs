@@ -2,7 +2,7 @@
 
 use imbl::ordmap::DiffItem;
 use imbl::{OrdMap, Vector};
-use inforce_protocol::{AgentId, CacheName, Position, Stint};
+use inforce_protocol::{AgentId, CacheName, Position, Stint, UNKNOWN_SERVERS};
 use serde::{Deserialize, Serialize};
 
 /// Pods may share a name. The limit keeps one stolen certificate from filling the nodes' memory.
@@ -22,12 +22,21 @@ pub struct OnRecord {
     off: OrdMap<Key, (Stint, Position)>,
     /// The order in which those went off, oldest first.
     went_off: Vector<(Key, Position)>,
+    /// Whether any server has ever been known to have leave to hold.
+    has_holders: bool,
+    /// Entries may have been lost, and the stand-in goes on record as soon as a server has that leave.
+    owes_stand_in: bool,
 }
 
 impl OnRecord {
     /// Whether no agent is on it.
     pub fn is_empty(&self) -> bool {
         self.on.is_empty()
+    }
+
+    /// Whether any server has ever said that it has leave to hold.
+    pub fn has_holders(&self) -> bool {
+        self.has_holders
     }
 
     /// The agents that are, by their servers' names.
@@ -63,7 +72,9 @@ impl OnRecord {
 
     pub(crate) fn note(&mut self, at: Position, server: CacheName, agent: AgentId, stint: Stint) {
         let key = (server, agent);
-        if self.noted_at(server, agent, stint).is_some() {
+        self.has_holders = true;
+        self.add_stand_in(at);
+        if agent == AgentId::STAND_IN || self.noted_at(server, agent, stint).is_some() {
             return;
         }
         if stint.is_on_record() {
@@ -79,6 +90,20 @@ impl OnRecord {
             && self.off.get(&oldest).is_some_and(|&(_, last)| last == then)
         {
             self.off.remove(&oldest);
+        }
+    }
+
+    /// The entries that followed this record are lost, so nothing that it says can be relied on.
+    pub(crate) fn lose_track(&mut self, at: Position) {
+        self.on.clear();
+        self.owes_stand_in = true;
+        self.add_stand_in(at);
+    }
+
+    fn add_stand_in(&mut self, at: Position) {
+        if self.has_holders && std::mem::take(&mut self.owes_stand_in) {
+            let server = UNKNOWN_SERVERS.parse().expect("it is a valid name");
+            self.on.insert((server, AgentId::STAND_IN), (Stint::default().saying(true), at));
         }
     }
 
@@ -133,6 +158,24 @@ mod tests {
     }
 
     #[test]
+    fn lost_entries_leave_a_stand_in_once_a_server_has_leave_to_hold() {
+        let stand_in @ (unknown, _) = (UNKNOWN_SERVERS.parse().unwrap(), AgentId::STAND_IN);
+        let mut used = after(&stints());
+        used.lose_track(Position(4));
+        let mut unused = OnRecord::default();
+        unused.lose_track(Position(4));
+        assert!(unused.is_empty());
+        unused.note(Position(5), web(), AGENT, Stint::default());
+        for mut record in [used, unused] {
+            record.note(Position(6), unknown, AgentId::STAND_IN, Stint::LAST);
+            assert_eq!(Vec::from_iter(record.agents()), [stand_in]);
+            record.strike_off(unknown, &[AgentId::STAND_IN.to_string()]);
+            record.note(Position(8), web(), AGENT, Stint::LAST);
+            assert!(record.is_empty());
+        }
+    }
+
+    #[test]
     fn a_snapshot_keeps_the_record() {
         let mut state = crate::State::empty().unwrap();
         state.on_record = after(&stints());
@@ -145,7 +188,7 @@ mod tests {
     #[test]
     fn agents_that_have_gone_take_bounded_room() {
         let mut record = OnRecord::default();
-        for nth in 0..2 * MOST_REMEMBERED as u64 {
+        for nth in 1..=2 * MOST_REMEMBERED as u64 {
             record.note(Position(nth), web(), AgentId(nth), Stint::LAST);
         }
         assert_eq!([record.off.len(), record.went_off.len()], [MOST_REMEMBERED; 2]);

@@ -16,7 +16,7 @@ use inforce_protocol::Position;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::backups::{restore, seal_a_segment};
+use crate::backups::{restore, seal_a_segment, strike_off_unknown_servers};
 use crate::harness::Answer::{Allow, Deny, Refused};
 use crate::harness::{BINARY, Cluster, Ran, Transcript, Worker, eventually, logged, reader, reply};
 
@@ -322,6 +322,7 @@ async fn a_replay_to_a_chosen_time_holds_and_gives_what_it_left_out_in_a_form_th
         let rows = ["bo,read,ward/4", "cy,read,ward/4"];
         assert_eq!(cluster.export().await, rows);
         cluster.wait_until_held().await;
+        strike_off_unknown_servers(&cluster, &cluster.nodes()[0].url).await;
         let later = fs::read_to_string(cluster.dir().join("later.jsonl")).unwrap();
         let wanted: Vec<_> =
             later.lines().filter(|it| !it.contains("mistake") && !it.contains("nobody")).collect();

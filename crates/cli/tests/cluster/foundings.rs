@@ -8,7 +8,7 @@ use inforce_link::{Credentials, Dialer, Purpose};
 use inforce_protocol::{FoundingRecord, MAX_LEASE, Origin, RecordRequest, SignedRecord};
 use reqwest::Method;
 
-use crate::backups::{CONFIRMED, restore};
+use crate::backups::{CONFIRMED, restore, strike_off_unknown_servers};
 use crate::harness::Answer::{self, Allow, Deny, Refused};
 use crate::harness::{Cluster, eventually, logged, reader};
 
@@ -127,6 +127,7 @@ async fn a_rehearsal_acknowledges_no_administrators_lock_out_and_enrols_no_serve
     let revoke = format!("revoke ana read ward/4 --url {}", spare.url);
     as_root(revoke.clone()).await.ended(75, "--old-nodes-are-stopped");
     as_root(format!("export --csv --url {}", spare.url)).await.ended(0, "ana,read,ward/4");
+    strike_off_unknown_servers(&cluster, &format!("{} --at-rehearsal", spare.url)).await;
     as_root(format!("{revoke} --at-rehearsal")).await.succeeded();
     as_root(format!("grant bo read ward/4 --url {},{}", spare.url, real.url)).await.succeeded();
     assert_eq!(cluster.worker(0).check_waiting(&reader("bo")).await, Allow);

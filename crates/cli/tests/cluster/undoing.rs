@@ -11,6 +11,7 @@ use inforce_local::Process;
 use reqwest::Method;
 use serde_json::json;
 
+use crate::backups::strike_off_unknown_servers;
 use crate::harness::Answer::{Allow, Deny};
 use crate::harness::{Cluster, eventually, logged, reader, reply};
 
@@ -90,6 +91,7 @@ async fn lockouts_of_a_hold_outlast_repeated_renames_and_another_restore() {
     let flags = format!("--replay --until {chosen} --left-out later.jsonl");
     cluster.restore_from(0, &flags).await.succeeded();
     cluster.wait_for_node(0).await.unwrap();
+    strike_off_unknown_servers(&cluster, &cluster.nodes()[0].url).await;
     cluster.run_all(&["suspend bo"]).await;
     send(Method::PUT, &ids[0], "ana", false).await;
     let offboard = inforce_api::Change::RevokeAll { subject: reader("di").subject };
@@ -101,6 +103,7 @@ async fn lockouts_of_a_hold_outlast_repeated_renames_and_another_restore() {
     let held = cluster.backups().iter().position(|it| it.ends_with("held.backup")).unwrap();
     cluster.restore_from(held, "").await.succeeded();
     cluster.wait_for_node(0).await.unwrap();
+    strike_off_unknown_servers(&cluster, &cluster.nodes()[0].url).await;
     let refused = cluster.inforce("release").run().await;
     refused.ended(1, "undone 2 of the lock-outs");
     let lockouts = Vec::from_iter(refused.stderr.lines().filter(|it| it.starts_with('{')));

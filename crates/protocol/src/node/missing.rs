@@ -49,7 +49,10 @@ impl Missing {
             self.stands_until = Moment(u64::MAX);
             for (until, caches) in rolls.filter(|&(until, _)| now < until) {
                 self.stands_until = self.stands_until.min(until);
-                caches.iter().for_each(|&cache| _ = self.agents.remove(&AgentId::of(cache)));
+                let heard = caches.iter().map(|&cache| AgentId::of(cache));
+                heard
+                    .filter(|&it| it != AgentId::STAND_IN)
+                    .for_each(|it| _ = self.agents.remove(&it));
             }
         }
         &self.agents

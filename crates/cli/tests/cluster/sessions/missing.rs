@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::{await_metric, await_standing, change, cluster, counts, hold, run, start_agent, write};
 use crate::backups::{CONFIRMED, restore};
-use crate::harness::{Cluster, eventually, reply};
+use crate::harness::{Cluster, eventually, logged, reply};
 
 /// Waits until every node lists just these `servers`.
 async fn await_missing(cluster: &Cluster, servers: &[&str]) {
@@ -178,6 +178,7 @@ async fn one_node_and_server() -> Cluster {
     })
     .await;
     run(&cluster, &["grant ana read ward/4"]).await;
+    logged(&cluster.nodes()[0], "a server may have holds").await;
     cluster
 }
 
@@ -192,8 +193,8 @@ async fn lose_and_restore(cluster: &Cluster) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "verified beside an open session")]
-async fn known_issue_a_restore_forgets_a_silent_server_whose_session_began_after_the_backup() {
+async fn a_restore_verifies_no_removal_beside_a_silent_server_whose_session_began_after_the_backup()
+{
     let cluster = one_node_and_server().await;
     run(&cluster, &["backup monday"]).await;
     let _stuck = hold(&cluster, 0, "ana read ward/4").await;
@@ -201,12 +202,13 @@ async fn known_issue_a_restore_forgets_a_silent_server_whose_session_began_after
     await_missing(&cluster, &["server-1"]).await;
     lose_and_restore(&cluster).await;
     let receipt = write(&cluster, 0, "fired", change("revoke", "ana")).await;
-    assert_ne!(receipt["verdict"], "verified", "verified beside an open session: {receipt}");
+    assert_eq!((&receipt["holds"], &receipt["verdict"]), (&one_missing(), &json!("unverified")));
+    assert!(cluster.inforce("status").run().await.succeeded().contains("has lost track"));
+    run(&cluster, &["strike-off unknown-servers", "revoke ana read ward/4"]).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "a healthy server is missing")]
-async fn known_issue_a_restore_misses_a_healthy_server_that_has_restarted_since_the_backup() {
+async fn a_restore_misses_no_healthy_server_that_has_restarted_since_the_backup() {
     let cluster = one_node_and_server().await;
     let session = hold(&cluster, 0, "ana read ward/4").await;
     run(&cluster, &["backup monday"]).await;
@@ -218,7 +220,10 @@ async fn known_issue_a_restore_misses_a_healthy_server_that_has_restarted_since_
     await_missing(&cluster, &[]).await;
     lose_and_restore(&cluster).await;
     // The new agent has now reported to the restored node.
-    assert_eq!(hold(&cluster, 0, "ana read ward/4").await.end().await, 204);
-    let missing = cluster.client.status().await.unwrap().missing_servers;
-    assert!(missing.is_empty(), "a healthy server is missing: {missing:?}");
+    let _open = hold(&cluster, 0, "ana read ward/4").await;
+    await_missing(&cluster, &["unknown-servers"]).await;
+    run(&cluster, &["strike-off unknown-servers"]).await;
+    await_missing(&cluster, &[]).await;
+    cluster.server(0).freeze();
+    await_missing(&cluster, &["server-1"]).await;
 }
