@@ -67,4 +67,4 @@ That loosened a fault test after it had failed, and a second reader took it back
 ## Old SDKs
 
 No fix of 0.4 changes what a check answers from a region, so an old SDK's checks are right. `status` lists older agents and private caches, whose links show their version.
-It cannot list an old SDK beside a new agent, since a worker only reads. That matters for the fixes that lie in the SDKs' own code, to filters and to held sessions, and the changelog has to say so.
+The fixes to filters and to held sessions lie in the SDKs' own code, so an agent [notices an old SDK](old-sdks.md), and `status` names its server.

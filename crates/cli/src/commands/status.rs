@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use inforce_api::{NodeState, NodeStatus, Outage, StateSize, Status, TokenWarning};
+use inforce_protocol::UNKNOWN_SERVERS;
 
 use crate::connection::Connection;
 use crate::failure::TRY_AGAIN;
@@ -14,6 +15,9 @@ use crate::wording::MEGABYTE;
 
 const SEALED: &str = "SEALED: This cluster answers checks, but takes no change, not even a \
     revocation. See \"Moving a cluster\" in docs/backups.md.";
+
+pub(super) const OLDER_SDK: &str = "An SDK of release 0.3 lacks fixes to filters and held \
+    sessions. Upgrade it in each application there, and then restart the agent to clear this.";
 
 /// Show the nodes, the leader, the relays, the caches, and who is delaying writes
 ///
@@ -50,6 +54,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
         .chain(parts)
         .chain(missing_servers(&status))
         .chain(older_servers(&status))
+        .chain(older_sdks(&status))
         .chain(stopped_providers(&status))
         .chain(unidentified(&status))
         .chain(tokens(&status));
@@ -142,7 +147,14 @@ fn missing_servers(status: &Status) -> Option<String> {
                   Start or reconnect its agent. If its applications have stopped for good, run \
                   `inforce strike-off NAME`.";
     let listed = table(["MISSING SERVER"], names.iter().map(|it| [it.to_string()]));
-    (!names.is_empty()).then(|| format!("{listed}\n\n{advice}"))
+    let has_stand_in = names.iter().any(|it| it.as_str() == UNKNOWN_SERVERS);
+    let stand_in = has_stand_in.then(|| {
+        format!(
+            "\n\n{UNKNOWN_SERVERS} stands for those of which a restore or an excuse has lost track. \
+             Strike it off once each server that may have holds is back, or has no application running."
+        )
+    });
+    (!names.is_empty()).then(|| format!("{listed}\n\n{advice}{}", stand_in.unwrap_or_default()))
 }
 
 fn older_servers(status: &Status) -> Option<String> {
@@ -151,6 +163,12 @@ fn older_servers(status: &Status) -> Option<String> {
                   the changelog lists. Upgrade it, and the SDKs of its applications.";
     let listed = table(["OLDER SERVER"], names.iter().map(|it| [harmless(it)]));
     (!names.is_empty()).then(|| format!("{listed}\n\n{advice}"))
+}
+
+fn older_sdks(status: &Status) -> Option<String> {
+    let names = &status.older_sdks;
+    let listed = table(["SERVER WITH AN OLDER SDK"], names.iter().map(|it| [it.to_string()]));
+    (!names.is_empty()).then(|| format!("{listed}\n\n{OLDER_SDK}"))
 }
 
 fn stopped_providers(status: &Status) -> Option<String> {

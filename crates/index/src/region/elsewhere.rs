@@ -63,6 +63,10 @@ pub(crate) fn open(_: &Path) -> Result<File, OpenError> {
     Err(OpenError::NotLinux)
 }
 
+pub(crate) fn open_region(_: &Path, _: super::mapping::Access) -> io::Result<File> {
+    unsupported()
+}
+
 pub(crate) fn open_any(_: &Path) -> io::Result<File> {
     unsupported()
 }

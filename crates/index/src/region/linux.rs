@@ -7,7 +7,7 @@ use std::net::UdpSocket;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
@@ -25,6 +25,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::FileId;
 use super::clock::Clock;
 use super::custody::{Custody, check_place};
+use super::mapping::Access;
 use crate::OpenError;
 
 /// Reads `CLOCK_BOOTTIME`. The ordinary monotonic clock stops while a machine is suspended, and
@@ -127,12 +128,45 @@ fn lock_command(
 pub(crate) fn install(file: &File, place: &Path) -> io::Result<()> {
     check_place(place)?;
     // A link cannot replace a file and a rename cannot name a nameless one, so it takes both.
-    let mut staged = OsString::from(place);
-    staged.push(".new");
+    let staged = beside(place, ".new");
     fs::remove_file(&staged).ok();
     let nameless = format!("/proc/self/fd/{}", file.as_raw_fd());
     linkat(CWD, nameless, CWD, &staged, AtFlags::SYMLINK_FOLLOW)?;
+    // Without it, workers of this release only pass for older ones.
+    let second_name = beside(place, SECOND_NAME);
+    fs::remove_file(&second_name).ok();
+    fs::hard_link(&staged, second_name).ok();
     fs::rename(staged, place)
+}
+
+/// A region has a second name, by which this release opens it. Release 0.3 knows only the first, so
+/// an agent that watches its directory can tell that an SDK of that release is in use.
+const SECOND_NAME: &str = ".v2";
+
+fn beside(place: &Path, suffix: &str) -> PathBuf {
+    let mut path = OsString::from(place);
+    path.push(suffix);
+    path.into()
+}
+
+/// Opens the very file that is at `place`, by its [second name](SECOND_NAME) if it has that.
+pub(crate) fn open_region(place: &Path, access: Access) -> io::Result<File> {
+    let flags = match access {
+        Access::Read => OFlags::RDONLY,
+        Access::Write => OFlags::RDWR,
+    } | OFlags::CLOEXEC
+        | OFlags::NONBLOCK;
+    let second_name = beside(&fs::canonicalize(place)?, SECOND_NAME);
+    // The region may be replaced between the two looks.
+    for _ in 0..2 {
+        if let Ok(file) = rustix::fs::open(&second_name, flags | OFlags::NOFOLLOW, Mode::empty())
+            && let file = File::from(file)
+            && file_id(&file.metadata()?) == file_id(&place.metadata()?)
+        {
+            return Ok(file);
+        }
+    }
+    Ok(rustix::fs::open(place, flags, Mode::empty())?.into())
 }
 
 /// Opens the file at `place` for reading, unless a stranger could have put it there.
@@ -140,7 +174,7 @@ pub(crate) fn open(place: &Path) -> Result<File, OpenError> {
     // Every check comes here while there is no cache, and the walk allocates.
     rustix::fs::stat(place).map_err(io::Error::from)?;
     let custody = Custody::of_region(place)?;
-    let file = open_any(place)?;
+    let file = open_region(place, Access::Read)?;
     if custody.is_sound_for(&file.metadata()?) { Ok(file) } else { Err(OpenError::Replaceable) }
 }
 

@@ -29,7 +29,7 @@ pub fn is_abandoned(place: &Path) -> bool {
         // A successor lets go of the lock only once it has replaced the file.
         Ok(!os::is_locked(&file)? && FileId::of(&file)? == os::file_id(&place.metadata()?))
     };
-    os::open_any(place).and_then(is_unlocked).unwrap_or(false)
+    os::open_region(place, Access::Read).and_then(is_unlocked).unwrap_or(false)
 }
 
 /// A closed region at a place where another is about to be installed.
@@ -80,7 +80,7 @@ impl Drop for Predecessor {
 /// # Errors
 /// [`WriteError::Busy`] if the writer is alive.
 pub fn close_abandoned(place: &Path) -> Result<Option<Predecessor>, WriteError> {
-    let file = match File::options().read(true).write(true).open(place) {
+    let file = match os::open_region(place, Access::Write) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         opened => opened?,
     };

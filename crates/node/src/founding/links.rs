@@ -62,7 +62,15 @@ impl Records {
                     let reply = on_record::answer(writer, link.peer_certificate(), statement).await;
                     return link.send(&reply).await;
                 }
-                (RecordRequest::Carry(_) | RecordRequest::Holds(_), None) | (_, Some(_)) => {
+                (RecordRequest::OldSdk(agent), _) if let Identity::Cache(server) = peer => {
+                    writer.old_sdks.note(server, agent);
+                    return link.send(&true).await;
+                }
+                (
+                    RecordRequest::Carry(_) | RecordRequest::Holds(_) | RecordRequest::OldSdk(_),
+                    None,
+                )
+                | (_, Some(_)) => {
                     return Err(LinkError::Forbidden {
                         identity: peer.into(),
                         purpose: Purpose::Records,

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use inforce_api::{CacheState, CacheStatus, Delay, RelayState, RelayStatus};
 use inforce_protocol::{CacheName, CacheView, Position, RelayId, RelayView, SiteName, Standing};
 
+use crate::old_sdks::OldSdks;
 use crate::upgrade::Laggards;
 
 /// A cache, and the relay that it follows.
@@ -56,6 +57,11 @@ pub(super) fn older_servers(laggards: &Laggards, caches: &[Listed]) -> Vec<Strin
     let explained = BTreeSet::from_iter(named.map(|it| it.relay));
     let relays = laggards.relays.difference(&explained).map(|it| format!("a server of {it}"));
     laggards.servers.iter().map(CacheName::to_string).chain(relays).collect()
+}
+
+pub(super) fn older_sdks(seen: &OldSdks, caches: &[Listed]) -> Vec<CacheName> {
+    let names = caches.iter().filter(|it| seen.has(&it.view)).map(|it| it.view.name);
+    BTreeSet::from_iter(names).into_iter().collect()
 }
 
 pub(super) fn relay_status(relay: &RelayView) -> RelayStatus {
