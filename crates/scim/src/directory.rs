@@ -10,6 +10,7 @@ mod omission;
 mod people;
 mod provision;
 mod repeated;
+mod runs;
 mod spellings;
 
 use std::hash::{BuildHasher, RandomState};
@@ -19,6 +20,7 @@ use imbl::{OrdMap, OrdSet};
 use inforce_api::{DEACTIVATED, Name, TypedId};
 use inforce_ledger::{Ledger, Reading, deactivation_bytes, fold_case, fold_subject};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::Value;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::administrators::Stated;
@@ -27,14 +29,18 @@ pub(crate) use self::aspects::Aspect;
 pub use self::left_out::LeftOut;
 pub use self::omission::{Naming, Omission, is_repeated_apart};
 pub use self::provision::{MAX_UNLISTED, Provisioned};
+use self::runs::{Runs, Start};
 use crate::removals::LastRemovals;
-use crate::schema::{EMAILS, EXTERNAL_ID, items};
+use crate::schema::items;
 use crate::{Id, Kind, Object, PlainGroups};
 
 /// What a node needs for a record besides its text, for a key, and for a membership.
 const RECORD_BYTES: usize = 256;
 const KEY_BYTES: usize = 48;
 const MEMBERSHIP_BYTES: usize = 96;
+
+/// Resources, by some hash.
+type Index = OrdSet<(u64, Id)>;
 
 /// Part of the log's state. A clone shares its memory, and costs next to nothing.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -43,7 +49,7 @@ pub struct Directory {
     /// For each kind.
     records: [OrdMap<Id, Arc<Record>>; 2],
     /// By the [`key`] of their name, their `externalId` and each of their emails.
-    by_key: OrdSet<(u64, Id)>,
+    by_key: Index,
     /// A group, then a member.
     members: OrdSet<(Id, Id)>,
     /// A member, then a group.
@@ -60,10 +66,16 @@ pub struct Directory {
     sole_sender: Option<Name>,
     /// By their subject alone. The log cannot use `by_key`: any number of users may share an email.
     #[serde(skip)]
-    by_subject: OrdSet<(u64, Id)>,
+    by_subject: Index,
     /// By the [`key`] of each folded email that is not ASCII, since that alone folds only ASCII.
     #[serde(skip)]
-    by_folded_email: OrdSet<(u64, Id)>,
+    by_folded_email: Index,
+    /// Of `records`.
+    #[serde(skip)]
+    runs: [Runs; 2],
+    /// While a resource is [revised](Self::set_aside), its keys stay and do not count.
+    #[serde(skip)]
+    set_aside: Option<Id>,
     /// Keys `by_subject` at random, so that no names can be chosen to collide.
     #[serde(skip)]
     hasher: RandomState,
@@ -99,6 +111,7 @@ impl<'de> Deserialize<'de> for Directory {
         let mut keys: Vec<_> = keys.collect();
         keys.sort_unstable();
         directory.by_subject = keys.into_iter().collect();
+        directory.runs = directory.records.each_ref().map(Runs::of);
         let records = directory.records.iter().flatten();
         directory.by_folded_email = records.flat_map(|(&id, it)| it.folded_emails(id)).collect();
         directory.record_bytes = directory.records.iter().flatten().map(|it| it.1.bytes()).sum();
@@ -178,10 +191,13 @@ impl Directory {
     /// The resources whose subject this is, without regard to case.
     fn named(&self, kind: Kind, subject: &str) -> impl Iterator<Item = (Id, &Name)> {
         self.note(Aspect::Named(subject));
-        let ids =
-            paired(&self.by_subject, self.subject_key(subject)).filter(move |id| id.kind == kind);
+        let ids = self.keyed(&self.by_subject, kind, self.subject_key(subject));
         let subjects = ids.filter_map(|id| Some((id, self.subject(id)?)));
         subjects.filter(move |it| fold_case(it.1) == fold_case(subject))
+    }
+
+    fn keyed(&self, index: &Index, kind: Kind, key: u64) -> impl Iterator<Item = Id> {
+        paired(index, key).filter(move |&id| id.kind == kind && Some(id) != self.set_aside)
     }
 
     fn subject_key(&self, subject: &str) -> u64 {
@@ -202,17 +218,29 @@ impl Directory {
         &self.records[kind as usize]
     }
 
+    /// The ids that have so many `before` them or more, and the steps that it took to find the first.
+    pub(crate) fn ids_after(&self, kind: Kind, before: usize) -> (impl Iterator<Item = Id>, usize) {
+        let mut steps = 0;
+        let ids =
+            self.runs[kind as usize].find(before).map(|Start { first, offset, runs_passed }| {
+                let mut ids = self.all(kind).range(first..).map(|(&id, _)| id);
+                steps = runs_passed + ids.by_ref().take(offset).count();
+                ids
+            });
+        (ids.into_iter().flatten(), steps)
+    }
+
     /// Every resource whose name, `externalId` or email is `text`, and now and then some other.
     pub(crate) fn called(&self, kind: Kind, text: &str) -> impl Iterator<Item = Id> {
         self.note(Aspect::Keyed(key(text)));
-        paired(&self.by_key, key(text)).filter(move |id| id.kind == kind)
+        self.keyed(&self.by_key, kind, key(text))
     }
 
     /// Every resource that has this email in any case, and now and then some other.
     pub(crate) fn with_email(&self, kind: Kind, email: &str) -> Vec<Id> {
         let folded = fold_case(email);
-        let beyond_ascii = paired(&self.by_folded_email, key(&folded));
-        self.called(kind, &folded).chain(beyond_ascii.filter(|id| id.kind == kind)).collect()
+        let beyond_ascii = self.keyed(&self.by_folded_email, kind, key(&folded));
+        self.called(kind, &folded).chain(beyond_ascii).collect()
     }
 
     /// The resources that have this name, in any case.
@@ -249,36 +277,60 @@ impl Directory {
     }
 
     fn insert(&mut self, id: Id, record: Record) {
-        self.by_key.extend(record.keys(id));
-        self.by_folded_email.extend(record.folded_emails(id));
-        self.by_subject.insert((self.subject_key(&record.subject), id));
+        self.rekey(id, None, Some(&record));
         self.store(id, record);
+    }
+
+    /// To any reader this is the same as [taking](Self::take) the resource, which must then be
+    /// [put back](Self::put_back). Most revisions keep every key, and so copy no part of any index.
+    fn set_aside(&mut self, id: Id) -> Option<Arc<Record>> {
+        assert!(self.set_aside.replace(id).is_none(), "one resource is revised at a time");
+        self.unstore(id)
+    }
+
+    fn put_back(&mut self, id: Id, old: Option<&Record>, record: Record) {
+        assert_eq!(self.set_aside.take(), Some(id));
+        self.rekey(id, old, Some(&record));
+        self.store(id, record);
+    }
+
+    fn rekey(&mut self, id: Id, old: Option<&Record>, new: Option<&Record>) {
+        let keys = |record: Option<&Record>| {
+            let subject = |it: &Record| vec![(self.subject_key(&it.subject), id)];
+            record.map(|it| [it.keys(id), it.folded_emails(id), subject(it)]).unwrap_or_default()
+        };
+        let changes = keys(old).into_iter().zip(keys(new));
+        let indexes = [&mut self.by_key, &mut self.by_folded_email, &mut self.by_subject];
+        for (index, (old, new)) in indexes.into_iter().zip(changes).filter(|(_, it)| it.0 != it.1) {
+            old.iter().for_each(|key| _ = index.remove(key));
+            index.extend(new);
+        }
     }
 
     fn store(&mut self, id: Id, record: Record) {
         self.record_bytes += record.bytes();
         self.reserved_bytes += record.reserved_bytes(id);
         self.folded_bytes += record.folded_bytes(id);
-        if let Some(old) = self.records[id.kind as usize].insert(id, record.into()) {
-            self.record_bytes -= old.bytes();
-            self.reserved_bytes -= old.reserved_bytes(id);
-            self.folded_bytes -= old.folded_bytes(id);
-        }
+        let records = &mut self.records[id.kind as usize];
+        let Some(old) = records.insert(id, record.into()) else {
+            return self.runs[id.kind as usize].add(id, records);
+        };
+        self.record_bytes -= old.bytes();
+        self.reserved_bytes -= old.reserved_bytes(id);
+        self.folded_bytes -= old.folded_bytes(id);
     }
 
     fn take(&mut self, id: Id) -> Option<Arc<Record>> {
+        self.unstore(id).inspect(|record| self.rekey(id, Some(record), None))
+    }
+
+    fn unstore(&mut self, id: Id) -> Option<Arc<Record>> {
         self.note(Aspect::Record(id));
         let record = self.records[id.kind as usize].remove(&id)?;
+        self.runs[id.kind as usize].remove(id);
         self.record_bytes -= record.bytes();
         self.reserved_bytes -= record.reserved_bytes(id);
         self.folded_bytes -= record.folded_bytes(id);
-        self.by_subject.remove(&(self.subject_key(&record.subject), id));
-        for key in record.keys(id) {
-            self.by_key.remove(&key);
-        }
-        for key in record.folded_emails(id) {
-            self.by_folded_email.remove(&key);
-        }
         Some(record)
     }
 
@@ -339,23 +391,33 @@ impl Record {
         if self.attributes.is_ascii() {
             return Vec::new();
         }
-        let attributes = self.attributes();
-        let emails = attributes.get(EMAILS).into_iter().flat_map(items);
+        let Keyed { emails, .. } = self.keyed();
+        let emails = items(&emails).iter();
         let texts = emails.filter_map(|it| it.get("value")?.as_str());
         texts.filter(|it| !it.is_ascii()).map(|it| (key(&fold_case(it)), id)).collect()
     }
 
-    fn keys(&self, id: Id) -> Vec<(u64, Id)> {
-        let attributes = self.attributes();
-        let names = [id.kind.named_by(), EXTERNAL_ID].map(|name| attributes.get(name));
-        let emails = attributes.get(EMAILS).into_iter().flat_map(items).map(|it| it.get("value"));
-        names
-            .into_iter()
-            .chain(emails)
-            .filter_map(|text| text?.as_str())
-            .map(|text| (key(text), id))
-            .collect()
+    fn keyed(&self) -> Keyed {
+        serde_json::from_str(&self.attributes).expect("it was written from an object")
     }
+
+    fn keys(&self, id: Id) -> Vec<(u64, Id)> {
+        let Keyed { user_name, display_name, external_id, emails } = self.keyed();
+        let name = if id.kind == Kind::User { user_name } else { display_name };
+        let emails = items(&emails).iter().filter_map(|it| it.get("value"));
+        let texts = [&name, &external_id].into_iter().chain(emails).filter_map(Value::as_str);
+        texts.map(|text| (key(text), id)).collect()
+    }
+}
+
+/// The attributes that resources are found by. Passing over the rest allocates nothing.
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct Keyed {
+    user_name: Value,
+    display_name: Value,
+    external_id: Value,
+    emails: Value,
 }
 
 fn active_text(active: bool) -> &'static str {

@@ -29,7 +29,7 @@ pub use error::Error;
 pub use id::{Id, Kind};
 pub use operation::Operation;
 pub use plain_groups::PlainGroups;
-pub use query::Query;
+pub use query::{Page, Query};
 pub use removals::LogEntry;
 pub use revision::{Revision, Unreadable};
 pub use view::{Projection, View};

@@ -31,6 +31,17 @@ pub struct Query {
     count: Option<i64>,
 }
 
+/// One page of a list.
+#[derive(Debug, Default)]
+pub struct Page {
+    /// How many resources all the pages have.
+    pub total: usize,
+    /// Those of this one.
+    pub ids: Vec<Id>,
+    /// How many resources, or runs of them, were passed to find it.
+    pub steps: usize,
+}
+
 impl Query {
     /// The body of a POST to `.search`.
     pub fn of_search(search: Object) -> Result<(Self, Projection), Error> {
@@ -52,18 +63,32 @@ impl Query {
 
     /// One page of the resources of these `kinds`, oldest first.
     pub fn run(&self, directory: &Directory, kinds: &[Kind], view: &View) -> Result<Value, Error> {
-        let start = self.start_index.unwrap_or(1).max(1) as usize;
+        let Page { total, ids, .. } = self.page(directory, kinds)?;
+        let documents = ids.into_iter().map(|id| view.get(directory, id));
+        Ok(list(total, self.start(), documents.collect::<Result<_, _>>()?))
+    }
+
+    /// Who is on that page.
+    pub fn page(&self, directory: &Directory, kinds: &[Kind]) -> Result<Page, Error> {
+        let before = self.start() - 1;
         let count = self.count.unwrap_or(DEFAULT_COUNT).clamp(0, MAX_COUNT) as usize;
-        let (total, page): (usize, Vec<Id>) = if let Some(filter) = &self.filter {
+        if let Some(filter) = &self.filter {
             let found = matching(directory, kinds, filter)?;
-            (found.len(), found.into_iter().skip(start - 1).take(count).collect())
-        } else {
-            let all = kinds.iter().map(|&kind| directory.all(kind));
-            let ids = all.clone().flat_map(|records| records.keys().copied());
-            (all.map(|records| records.len()).sum(), ids.skip(start - 1).take(count).collect())
-        };
-        let page = page.into_iter().map(|id| view.get(directory, id));
-        Ok(list(total, start, page.collect::<Result<_, _>>()?))
+            let ids = found.iter().copied().skip(before).take(count).collect();
+            return Ok(Page { total: found.len(), ids, steps: found.len() });
+        }
+        let mut page = Page::default();
+        for &kind in kinds {
+            let (ids, steps) = directory.ids_after(kind, before.saturating_sub(page.total));
+            page.ids.extend(ids.take(count - page.ids.len()));
+            page.total += directory.all(kind).len();
+            page.steps += steps;
+        }
+        Ok(page)
+    }
+
+    fn start(&self) -> usize {
+        self.start_index.unwrap_or(1).max(1) as usize
     }
 }
 

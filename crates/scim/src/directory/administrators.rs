@@ -119,9 +119,8 @@ impl Directory {
     /// The `userName`s and `externalId`s that users have here, and did not have `before`.
     pub fn names_gained(&self, before: &Self) -> Vec<String> {
         let names = |directory: &Self, id| {
-            let attributes = directory.record(id).map(|it| it.attributes()).unwrap_or_default();
-            [Kind::User.named_by(), EXTERNAL_ID]
-                .map(|it| Some(attributes.get(it)?.as_str()?.to_owned()))
+            let keyed = directory.record(id).map(|it| it.keyed()).unwrap_or_default();
+            [keyed.user_name, keyed.external_id].map(|it| it.as_str().map(str::to_owned))
         };
         let pairs = self
             .users_unlike(before)

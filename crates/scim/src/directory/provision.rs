@@ -83,7 +83,7 @@ impl Directory {
         entry: LogEntry,
         access: &mut Access<'_>,
     ) -> Result<(), Error> {
-        let old = self.take(id);
+        let old = self.set_aside(id);
         if revision.active().is_some() {
             self.deactivated_by_hand.remove(&id);
         }
@@ -119,7 +119,7 @@ impl Directory {
             created_unix_ms: old.as_ref().map_or(entry.unix_ms, |old| old.created_unix_ms),
             modified_unix_ms: entry.unix_ms,
         };
-        self.insert(id, record);
+        self.put_back(id, old.as_deref(), record);
 
         let before = old.as_ref().map_or(&subject, |old| &old.subject);
         let active = active.unwrap_or_else(|| old.is_none() || !access.is_deactivated(before));

@@ -1,8 +1,6 @@
 //! A search finds just those whom it asks for, or is an error.
 
-use std::time::Instant;
-
-use inforce_scim::Kind;
+use inforce_scim::{Kind, Query};
 use serde_json::{Value, json};
 
 use crate::harness::Hospital;
@@ -49,22 +47,25 @@ fn an_email_is_found_in_any_case_beyond_ascii_too() {
     }
 }
 
-/// So reading all pages takes a time that is quadratic in the users. Walking past a user leaves no trace
-/// to count, so this compares the quickest of many tries, which a busy machine does not change.
+/// Or reading all pages would take a time that is quadratic in the users.
 #[test]
-#[should_panic(expected = "it walks past every earlier user")]
-fn known_issue_the_last_page_of_users_costs_far_more_than_the_first() {
+fn no_page_of_users_is_found_by_walking_past_all_the_earlier_ones() {
     const USERS: usize = 30_000;
     let mut hospital = Hospital::new();
-    (0..USERS).for_each(|nth| _ = hospital.user(&format!("user-{nth}")));
-    let [first, last] = [1, USERS].map(|start| {
-        let time = |_| {
-            let began = Instant::now();
-            let page = hospital.search(json!({"startIndex": start, "count": 1})).unwrap();
-            assert_eq!(page["itemsPerPage"], 1);
-            began.elapsed()
-        };
-        (0..500).map(time).min().unwrap()
-    });
-    assert!(last <= 5 * first, "it walks past every earlier user: {last:?} against {first:?}");
+    let mut ids = Vec::from_iter((0..USERS).map(|nth| hospital.user(&format!("user-{nth}"))));
+    ids.push(hospital.create(Kind::Group, json!({"displayName": "nurses"})).unwrap());
+    ids.sort();
+    let restored = postcard::to_stdvec(&hospital.directory).unwrap();
+    for directory in [&hospital.directory, &postcard::from_bytes(&restored).unwrap()] {
+        let mut listed = Vec::new();
+        for start in (1..USERS + 2_000).step_by(700) {
+            let search = json!({"startIndex": start, "count": 700});
+            let (query, _) = Query::of_search(search.as_object().unwrap().clone()).unwrap();
+            let page = query.page(directory, &Kind::ALL).unwrap();
+            assert!(page.steps < USERS / 10, "it walks past {} to find {start}", page.steps);
+            assert_eq!(page.total, ids.len());
+            listed.extend(page.ids);
+        }
+        assert!(listed == ids);
+    }
 }
