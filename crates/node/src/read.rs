@@ -13,9 +13,9 @@ use inforce_log::{Log, ProposeError};
 use inforce_protocol::Position;
 use inforce_rights::Administrators;
 use inforce_state::{FoundingKind, State};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use crate::leases::Leases;
 use crate::peers::Peers;
@@ -39,12 +39,16 @@ pub(crate) struct StateReader {
     pub(crate) turns: Arc<Turns>,
 }
 
+type ReadIndex = Result<Position, ProposeError>;
+
 /// Readers take turns at each step, and one's result serves all those that it is recent enough for.
 /// So the leader and the state's lock each have one of them to deal with, however many there are.
 #[derive(Default)]
 pub(crate) struct Turns {
-    /// The last read index, and when it was asked for.
-    read_index: Mutex<Option<(Instant, Position)>>,
+    /// Held while the leader is asked for a read index.
+    asking: Mutex<()>,
+    /// Where the read index will come that is to be asked for next.
+    next_read_index: parking_lot::Mutex<Option<watch::Receiver<Option<ReadIndex>>>>,
     /// The last pin, while it waits to be in force. A pin that was kept would hold memory.
     pinned: Mutex<Weak<Pinned>>,
 }
@@ -82,15 +86,30 @@ impl StateReader {
 
     /// Waits until this node has applied all that had committed before the call, and says how far that is.
     async fn apply_acknowledged(&self) -> Result<Position, WriteError> {
-        let called = Instant::now();
-        let turn = self.unless_cut_off(TURN_TIMEOUT, self.turns.read_index.lock()).await;
-        let mut last = turn.ok_or(ProposeError::NotApplied)?;
-        let position = match *last {
-            Some((asked, position)) if asked > called => position,
-            _ => last.insert((Instant::now(), self.log.read_index().await?)).1,
-        };
-        drop(last);
+        let position = self.read_index().await?;
         self.apply_through(position).await.map(|()| position)
+    }
+
+    /// A position no lower than any that had committed before the call. All who call while the leader
+    /// is being asked share the next question.
+    pub(crate) async fn read_index(&self) -> ReadIndex {
+        let ask = || {
+            let (answer, answered) = watch::channel(None);
+            tokio::spawn(self.clone().ask_in_turn(answer));
+            answered
+        };
+        let mut next = self.turns.next_read_index.lock().get_or_insert_with(ask).clone();
+        let answer = next.wait_for(Option::is_some).await;
+        answer.ok().and_then(|it| *it).unwrap_or(Err(ProposeError::NotApplied))
+    }
+
+    async fn ask_in_turn(self, answer: watch::Sender<Option<ReadIndex>>) {
+        let turn = self.unless_cut_off(TURN_TIMEOUT, self.turns.asking.lock()).await;
+        // Before the question, whose answer may be too old for anybody who calls after that.
+        self.turns.next_read_index.lock().take();
+        if turn.is_some() {
+            answer.send_replace(Some(self.log.read_index().await));
+        }
     }
 
     /// Waits until this node has applied `position`.

@@ -94,19 +94,21 @@ impl Arrivals {
     /// The last position that no later request can have, for a request that `arrived` at that tick.
     ///
     /// What this node had applied is safe, but may lack what another node has just acknowledged. So
-    /// a `barrier` takes its place if it comes promptly, and no pause can lie in between.
+    /// a `read_index` takes its place if it comes promptly, and no pause can lie in between.
     pub(super) async fn position(
         &self,
         arrived: Tick,
-        barrier: impl Future<Output = Result<Position, ProposeError>>,
+        read_index: impl Future<Output = Result<Position, ProposeError>>,
     ) -> Position {
-        let barrier = timeout(PROMPT, barrier).await;
+        let read_index = timeout(PROMPT, read_index).await;
         let is_prompt = boottime() - arrived.at <= PROMPT;
         if !self.pauses.catch_up().await {
             return self.ticks.lock().before_gaps(arrived, Some(Moment::ZERO)).applied;
         }
-        match barrier {
-            Ok(Ok(barrier)) if is_prompt && self.pauses.around(arrived.at).is_none() => barrier,
+        match read_index {
+            Ok(Ok(read_index)) if is_prompt && self.pauses.around(arrived.at).is_none() => {
+                read_index
+            }
             _ => self.before_gaps(arrived).applied,
         }
     }

@@ -93,7 +93,7 @@ async fn submit(
     read: fn(Kind, &Object) -> Result<Revision, Unreadable>,
     operation: fn(Id, Revision) -> Operation,
 ) -> Reply {
-    let arrived = api.arrivals.position(scim.arrival, api.node.log().barrier()).await;
+    let arrived = api.arrivals.position(scim.arrival, api.node.reader.read_index()).await;
     let submission = Submission { api, scim, arrived };
     let writer = api.node.writer.clone();
     let actor = scim.caller.0.clone();
