@@ -9,11 +9,11 @@ mod memory;
 mod places;
 mod tenure;
 
-use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::http::HeaderMap;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -107,7 +107,7 @@ impl Accounts {
         let books = Books {
             memory: Memory::new(budget.pool_bytes),
             places: Places::new(max_connections),
-            evictions: HashMap::new(),
+            evictions: HashMap::default(),
         };
         let files = Arc::new(Semaphore::new(max_connections));
         Arc::new(Self { books: Mutex::new(books), files })

@@ -3,7 +3,6 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::header::SERVER;
 use axum::http::{HeaderMap, HeaderValue, Request, Version};
@@ -11,10 +10,9 @@ use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use hyper::service::Service;
-use hyper_util::service::TowerToHyperService;
 use inforce_api::{Problem, ProblemKind};
 
+use crate::Dispatch;
 use crate::body::{SMALL_BYTES, read_at_once};
 use crate::budget::{Charge, Connection, Handling, Payer};
 
@@ -69,11 +67,8 @@ impl Exchange {
         Ok(Self { connection, request, charge, window, _handling: handling })
     }
 
-    /// Has `router` answer. An error means that the connection has been evicted.
-    pub(crate) async fn answer(
-        self,
-        router: &TowerToHyperService<Router>,
-    ) -> Result<Response, Problem> {
+    /// Has one of the `routes` answer. An error means that the connection has been evicted.
+    pub(crate) async fn answer(self, routes: &Dispatch) -> Result<Response, Problem> {
         let Self { connection, mut request, charge, window, _handling } = self;
         // A body that is read as it comes fills no window, and costs only what has arrived. So a
         // lock-out fits in its caller's reserve, whether or not it states its length.
@@ -84,7 +79,7 @@ impl Exchange {
             }
         }
         let is_read = request.method().is_safe();
-        let Ok(reply) = charge.clone().scope(router.call(request)).await;
+        let reply = charge.clone().scope(routes.answer(request)).await;
         drop(window);
         if reply.body().size_hint().exact().is_none() {
             return Ok(reply.map(|body| charged_stream(body, connection, charge)));

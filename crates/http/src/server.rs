@@ -5,8 +5,6 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use axum::Router;
-use axum::extract::ConnectInfo;
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
 use hyper::body::Incoming;
@@ -15,7 +13,6 @@ use hyper::service::service_fn;
 use hyper::{Request, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
-use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
@@ -23,12 +20,11 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
-use crate::base_url::OverTls;
 use crate::budget::{Accounts, Budget, Connection};
 use crate::exchange::{Exchange, WINDOW_BYTES, over_budget};
 use crate::lobby::Lobby;
 use crate::tls::Tls;
-use crate::{Drain, Listener, Peer, TcpEnds};
+use crate::{Dispatch, Drain, Listener, Peer, TcpEnds};
 
 /// Enough for an identity provider's token that lists many groups.
 const MAX_HEADER_BYTES: u32 = 32 << 10;
@@ -46,20 +42,20 @@ struct Accepted {
 }
 
 struct Server {
-    router: TowerToHyperService<Router>,
+    routes: Dispatch,
     http: Builder<TokioExecutor>,
     budget: Budget,
     drain: Drain,
 }
 
 impl Listener {
-    /// Serves `router` within `budget`, until the future is dropped.
+    /// Serves `routes` within `budget`, until the future is dropped.
     ///
     /// The future answers probes of `/healthz` itself. On a thread of its own, it does so at once
     /// however busy the runtime is.
-    pub async fn serve(self, router: Router, budget: Budget) -> Infallible {
+    pub async fn serve(self, routes: impl Into<Dispatch>, budget: Budget) -> Infallible {
         let accounts = Accounts::new(&budget, self.max_connections);
-        let server = Arc::new(Server::new(router, budget, self.drain()));
+        let server = Arc::new(Server::new(routes.into(), budget, self.drain()));
         let accepted = stream::repeat(()).then(|()| self.accept_into(&accounts));
         let host = |Accepted { stream, connection, file }| {
             let server = Arc::clone(&server);
@@ -97,14 +93,17 @@ impl Listener {
 }
 
 impl Server {
-    fn new(router: Router, budget: Budget, drain: Drain) -> Self {
+    fn new(routes: Dispatch, budget: Budget, drain: Drain) -> Self {
         let mut http = Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(MAX_HEADER_BYTES as usize);
         http.http2()
             .max_header_list_size(MAX_HEADER_BYTES)
             .max_concurrent_streams(MAX_STREAMS)
+            // A busy server reads requests together with the news that their client has given them up.
+            // By default 20 of those end the connection, and so have every other request sent again.
+            .max_pending_accept_reset_streams(MAX_STREAMS as usize)
             .initial_connection_window_size(WINDOW_BYTES as u32);
-        Self { router: TowerToHyperService::new(router), http, budget, drain }
+        Self { routes, http, budget, drain }
     }
 
     async fn handshake(
@@ -161,12 +160,6 @@ impl Server {
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let service = service_fn(|mut request: Request<Incoming>| {
-            if let Some(ends) = peer.tcp {
-                request.extensions_mut().insert(ConnectInfo(ends.client));
-            }
-            if peer.is_over_tls {
-                request.extensions_mut().insert(OverTls);
-            }
             request.extensions_mut().insert(Arc::clone(&peer));
             let is_http_1 = request.version() < Version::HTTP_2;
             let admitted = lobby.admit(request.uri().path());
@@ -177,7 +170,7 @@ impl Server {
             async move {
                 admitted.await;
                 let mut reply = match exchange {
-                    Ok(exchange) => exchange.answer(&server.router).await,
+                    Ok(exchange) => exchange.answer(&server.routes).await,
                     Err(problem) => over_budget(&connection, problem.into_response()).await,
                 };
                 if let Ok(reply) = &mut reply

@@ -45,12 +45,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
+use axum::handler::Handler;
 use axum::http::HeaderValue;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware};
 use inforce_api::{MAX_REQUEST_BYTES, SLOW_HEADER};
-use inforce_http::{Bodies, Budget, FairQueue, Listener};
+use inforce_http::{Bodies, Budget, Dispatch, FairQueue, Listener};
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -154,20 +155,35 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
     tokio::spawn(api.arrivals.clone().run());
     tokio::spawn(api.leases.clone().keep_caches_listed());
     tokio::spawn(api.lag.clone().follow(api.leases.clone()));
-    let front = middleware::from_fn_with_state(api.clone(), front);
-    let router = inforce_http::finish(routes()).layer(front).with_state(api.clone()).merge(console);
-    listener.serve(router, Budget::new(POOL_BYTES, move |headers, _| api.payer(headers))).await
+    let layer = async |State(api): Shared, request: Request, next: Next| {
+        front(&api, request, |request| next.run(request)).await
+    };
+    let layer = middleware::from_fn_with_state(api.clone(), layer);
+    let router = inforce_http::finish(routes()).layer(layer).with_state(api.clone()).merge(console);
+    let shared = api.clone();
+    let routes = Dispatch::from(router)
+        .with_shortcut("/v1/changes", move |request| write(shared.clone(), request));
+    listener.serve(routes, Budget::new(POOL_BYTES, move |headers, _| api.payer(headers))).await
+}
+
+/// Does for `POST /v1/changes` just what the router would.
+async fn write(api: Arc<Api>, request: Request) -> Response {
+    front(&api, request, |request| Handler::call(changes::write, request, api.clone())).await
 }
 
 /// What goes around every route. It is one layer, since each layer copies all those within it for
 /// every request. It counts the reply, and tells its client if another node would be quicker.
-async fn front(State(api): Shared, request: Request, next: Next) -> Response {
+async fn front<F: Future<Output = Response>>(
+    api: &Api,
+    request: Request,
+    next: impl FnOnce(Request) -> F,
+) -> Response {
     let ticket = arrivals::issue_ticket(&request);
     let route = async |request| {
-        if unfollowed::is_followed(&api) {
-            return next.run(request).await;
+        if unfollowed::is_followed(api) {
+            return next(request).await;
         }
-        Box::pin(unfollowed::guard(&api, request, next)).await.into_response()
+        Box::pin(unfollowed::guard(api, request, next)).await.into_response()
     };
     let handle = async {
         match &api.request_log {

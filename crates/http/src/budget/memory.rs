@@ -4,7 +4,8 @@
 //! buffer. So one caller takes at most half of a pool, and a second half of the rest.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+
+use foldhash::HashMap;
 
 use super::{ConnectionId, Payer};
 
@@ -30,11 +31,11 @@ impl Memory {
     pub(super) fn new(pool_bytes: usize) -> Self {
         Self {
             pool_bytes,
-            held: HashMap::new(),
+            held: HashMap::default(),
             by_callers: 0,
             by_operators: 0,
             by_strangers: 0,
-            strangers: HashMap::new(),
+            strangers: HashMap::default(),
         }
     }
 

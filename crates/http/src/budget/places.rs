@@ -1,9 +1,10 @@
 //! Whose connection makes way for a new one. A connection belongs to whoever paid for its latest
 //! request, and until its first to a stranger.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use tokio::time::Instant;
 
 use super::{ConnectionId, Payer};
@@ -38,9 +39,9 @@ impl Places {
         Self {
             max,
             last_id: ConnectionId(0),
-            open: HashMap::new(),
-            by_owner: HashMap::new(),
-            kept: HashMap::new(),
+            open: HashMap::default(),
+            by_owner: HashMap::default(),
+            kept: HashMap::default(),
         }
     }
 

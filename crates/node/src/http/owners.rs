@@ -55,8 +55,9 @@ pub(super) enum Ownership {
 
 impl Ownership {
     pub(super) fn on(request: &Parts) -> Self {
-        let path = request.extensions.get::<MatchedPath>().map(MatchedPath::as_str);
-        let is_listed = ROUTES.iter().any(|it| Some(it.1) == path && it.0 == request.method);
+        let path =
+            request.extensions.get::<MatchedPath>().map_or(request.uri.path(), MatchedPath::as_str);
+        let is_listed = ROUTES.iter().any(|it| it.1 == path && it.0 == request.method);
         if is_listed { Self::Counts } else { Self::IsIgnored }
     }
 

@@ -2,15 +2,16 @@
 //! node, so no request adds to the replicated log.
 
 use std::cell::RefCell;
-use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::Path;
+use std::sync::Arc;
 
-use axum::extract::{ConnectInfo, Request};
+use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::Response;
 use inforce_api::Name;
 use inforce_decisions::DecisionLog;
+use inforce_http::Peer;
 use inforce_protocol::Position;
 use serde::Serialize;
 
@@ -101,7 +102,8 @@ impl RequestLog {
     ) -> Response {
         let method = request.method().clone();
         let uri = request.uri().clone();
-        let client = request.extensions().get::<ConnectInfo<SocketAddr>>().map(|peer| peer.ip());
+        let client =
+            request.extensions().get::<Arc<Peer>>().and_then(|it| Some(it.tcp?.client.ip()));
         let handle = async { (route(request).await, NOTES.with(RefCell::take)) };
         let (reply, notes) = NOTES.scope(RefCell::default(), handle).await;
         let status = reply.status();

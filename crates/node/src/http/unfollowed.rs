@@ -6,7 +6,6 @@
 
 use axum::extract::Request;
 use axum::http::Method;
-use axum::middleware::Next;
 use axum::response::Response;
 use inforce_api::{AT_HEADER, AT_REHEARSAL, AT_RETIRED, Problem, ProblemKind};
 
@@ -38,10 +37,14 @@ pub(super) fn is_followed(api: &Api) -> bool {
 }
 
 /// Refuses root's request if it seems meant for the real cluster. Nobody else is admitted at all.
-pub(super) async fn guard(api: &Api, request: Request, next: Next) -> Result<Response, Problem> {
+pub(super) async fn guard<F: Future<Output = Response>>(
+    api: &Api,
+    request: Request,
+    next: impl FnOnce(Request) -> F,
+) -> Result<Response, Problem> {
     let headers = request.headers();
     if !inforce_http::bearer(headers).is_ok_and(|it| api.access.root.matches(it)) {
-        return Ok(next.run(request).await);
+        return Ok(next(request).await);
     }
     let [at_rehearsal, at_retired] =
         [AT_REHEARSAL, AT_RETIRED].map(|kind| headers.get(AT_HEADER).is_some_and(|it| it == kind));
@@ -66,7 +69,7 @@ pub(super) async fn guard(api: &Api, request: Request, next: Next) -> Result<Res
     if is_copy && shuns_retired && api.leases.is_replaced() {
         return Err(unavailable("this node is starting, and its history has been replaced"));
     }
-    let response = next.run(request).await;
+    let response = next(request).await;
     // A node that was starting has loaded its state by now.
     match objection().filter(|_| response.status().is_success()) {
         Some(why) if is_change => Err(Problem::unknown(ProblemKind::Unavailable, why)),
