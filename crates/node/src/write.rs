@@ -5,6 +5,7 @@
 //! more than a bounded amount of work, so the [`stager`] logs a larger request in pieces.
 
 mod attempt;
+mod declines;
 pub(crate) mod dry_run;
 pub(crate) mod founding_wait;
 pub(crate) mod housekeeping;

@@ -23,6 +23,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::declines::Declines;
 use super::intake::{Logged, Note, Unlogged};
 use super::scheduler::{Demand, LONGEST_WAIT, Lane, PIECE};
 use super::{Proposal, Proposed, WriteError};
@@ -45,7 +46,7 @@ const LARGE_BYTES: usize = 2 * MAX_COMMAND_BYTES;
 const SUBMISSION_BYTES: usize = 8 << 10;
 
 /// The way to the task that submits requests.
-pub(crate) struct Outbox(Arc<Shared>);
+pub(crate) struct Outbox(Arc<Shared>, Declines);
 
 struct Shared {
     log: Log,
@@ -93,9 +94,10 @@ impl Outbox {
         let allowances = std::array::from_fn(Allowance::of);
         let trays = Mutex::default();
         let filled = Notify::new();
+        let declines = Declines::start(on, log.clone());
         let shared = Arc::new(Shared { log, leases, trays, allowances, filled });
         on.spawn(shared.clone().run());
-        Self(shared)
+        Self(shared, declines)
     }
 
     /// Takes one attempt of `proposal` through the scheduler and the log.
@@ -126,7 +128,7 @@ impl Outbox {
     /// Logs that an attempt was `declined`, if one was. Until then a skip could let it apply (S1).
     pub(super) async fn note(&self, declined: Option<Bytes>) -> Result<(), ProposeError> {
         let Some(entry) = declined else { return Ok(()) };
-        Box::pin(self.0.log.propose(entry)).await.map(drop).map_err(|_| ProposeError::Unknown)
+        self.1.log(entry).await
     }
 }
 
