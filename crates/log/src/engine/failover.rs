@@ -188,6 +188,7 @@ impl<'a> Suspect<'a> {
     }
 
     async fn replace(&self) -> Outcome<()> {
+        self.run.router.note_lost(self.vote.leader_id.term);
         // openraft's word for "this leader has resigned". Transferring the leadership to the leader
         // itself elects nobody.
         let resignation = TransferLeaderRequest::new(self.vote, self.leader.name, None);

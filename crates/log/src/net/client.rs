@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
-use super::wire::{self, WireError};
+use super::wire::{self, Outgoing, WireError};
 use super::{MAX_CALLS, Reply, Request};
 use crate::history::HistoryId;
 
@@ -135,7 +135,7 @@ async fn run_connection(
         }
         number += 1;
         callers.lock().insert(number, caller);
-        Some((number, request))
+        Some(Outgoing { message: (number, request), may_linger: false })
     });
     // Reading first: a call is better refused for certain than written to a closed connection.
     tokio::select! {

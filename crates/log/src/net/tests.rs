@@ -125,6 +125,16 @@ async fn a_heartbeat_just_behind_a_leaders_first_entry_does_not_wait_for_its_syn
     }
 }
 
+#[tokio::test]
+async fn the_reply_to_a_commit_waits_for_company_but_leaves_in_the_end() {
+    let follower = Follower::start().await;
+    let entry = Entry { log_id: log_id(TERM, 1), payload: EntryPayload::Blank };
+    follower.append(Some(log_id(0, 0)), vec![entry]).await;
+    let began = std::time::Instant::now();
+    timeout(TIMEOUT, follower.append(Some(log_id(TERM, 1)), Vec::new())).await.unwrap();
+    assert!(began.elapsed() >= super::wire::LINGER);
+}
+
 /// A leader whose term has lapsed holds such a vote for a peer that has not yet heard of it (D7).
 #[tokio::test]
 async fn a_pre_vote_is_granted_only_for_a_later_term() {

@@ -22,6 +22,7 @@ const MAX_BATCH_BYTES: usize = MAX_COMMAND_BYTES + 4 * BATCH_BYTES;
 /// Larger batches are encoded and decoded on another thread.
 const INLINE_BYTES: usize = 2 * BATCH_BYTES;
 
+pub(super) const LINGER: Duration = Duration::from_millis(25);
 const KEEPALIVE: Duration = Duration::from_millis(250);
 const MAX_SILENCE: Duration = Duration::from_secs(2);
 
@@ -45,27 +46,39 @@ pub(crate) enum WireError {
     HungUp,
 }
 
+/// A message on its way out.
+pub(super) struct Outgoing<M> {
+    pub(super) message: Numbered<M>,
+    /// Nobody waits for it, so it may wait a little to leave with the next.
+    pub(super) may_linger: bool,
+}
+
 /// Sends `first` and then whatever `queue` yields, each passed through `prepare`.
 pub(super) async fn send_all<T, M: Message>(
     mut sender: Sender,
     mut first: Option<T>,
     queue: &mut mpsc::Receiver<T>,
-    mut prepare: impl FnMut(T) -> Option<Numbered<M>>,
+    mut prepare: impl FnMut(T) -> Option<Outgoing<M>>,
 ) -> Result<Infallible, WireError> {
+    let mut batch = Vec::new();
     loop {
-        let mut batch = Vec::new();
         let mut weight = 0;
+        let mut lingers = false;
         let waiting = first.into_iter().chain(std::iter::from_fn(|| queue.try_recv().ok()));
-        for message in waiting.filter_map(&mut prepare).take(MAX_BATCH_MESSAGES) {
-            weight += message.1.weight();
-            batch.push(message);
+        for next in waiting.filter_map(&mut prepare).take(MAX_BATCH_MESSAGES) {
+            lingers = next.may_linger && batch.is_empty();
+            weight += next.message.1.weight();
+            batch.push(next.message);
             if weight >= BATCH_BYTES {
                 break;
             }
         }
-        let bytes = compute(weight, move || postcard::to_stdvec(&batch)).await?;
-        sender.send_chunked(&bytes).await?;
-        first = match timeout(KEEPALIVE, queue.recv()).await {
+        if !lingers {
+            let batch = std::mem::take(&mut batch);
+            let bytes = compute(weight, move || postcard::to_stdvec(&batch)).await?;
+            sender.send_chunked(&bytes).await?;
+        }
+        first = match timeout(if lingers { LINGER } else { KEEPALIVE }, queue.recv()).await {
             Ok(item) => Some(item.ok_or(WireError::HungUp)?),
             Err(_) => None,
         };

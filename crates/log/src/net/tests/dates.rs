@@ -102,7 +102,12 @@ async fn play(
 async fn obey(link: Link, mut health: Health, told: Arc<Mutex<Vec<Request>>>) {
     let (sender, mut receiver) = link.split();
     let (replies, mut queue) = mpsc::channel(8);
-    tokio::spawn(async move { wire::send_all(sender, None, &mut queue, Some).await });
+    tokio::spawn(async move {
+        wire::send_all(sender, None, &mut queue, |message| {
+            Some(wire::Outgoing { message, may_linger: false })
+        })
+        .await
+    });
     while let Ok(calls) = wire::receive(&mut receiver).await {
         for (number, request) in calls {
             if let Request::Refound(history) = request {
