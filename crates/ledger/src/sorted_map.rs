@@ -63,7 +63,10 @@ impl<K: Ord + Copy, V: PartialEq + Copy> SortedMap<K, V> {
             changes = later;
             if merge(run, own, &mut merged, &mut changed) {
                 self.len = self.len - run.len() + merged.len();
-                last.inspect(|last| _ = self.runs.remove(last));
+                let keeps_place = (SHORTEST_RUN..=LONGEST_RUN).contains(&merged.len())
+                    && merged.last().map(|it| it.0) == last;
+                // Storing it then replaces the old run, which spares the tree a removal.
+                last.filter(|_| !keeps_place).inspect(|last| _ = self.runs.remove(last));
                 self.store(&mut merged);
             }
         }
@@ -95,7 +98,7 @@ fn merge<K: Ord + Copy, V: PartialEq + Copy>(
     mut changed: impl FnMut(K, Option<V>, Option<V>),
 ) -> bool {
     merged.clear();
-    merged.reserve(changes.iter().filter(|it| it.1.is_some()).count());
+    merged.reserve(run.len() + changes.iter().filter(|it| it.1.is_some()).count());
     let mut copied = 0;
     let mut at = 0;
     let mut is_altered = false;

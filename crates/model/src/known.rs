@@ -29,7 +29,7 @@ pub fn counterparts(name: &str) -> Vec<String> {
         None => Some(Object { kind: "user", id: name }),
     };
     let mut all = Vec::from_iter(known_spellings(name).skip(1).map(Cow::into_owned));
-    for other in plain.into_iter().chain(typed.map(|it| it.to_string())) {
+    for other in plain.into_iter().chain(typed.map(Object::spelled)) {
         if !all.contains(&other) {
             all.push(other);
         }

@@ -100,6 +100,11 @@ impl<'a> Object<'a> {
         is_valid.then_some(Self { kind, id })
     }
 
+    /// As it is displayed, in one allocation.
+    pub(crate) fn spelled(self) -> String {
+        [self.kind, ":", self.id].concat()
+    }
+
     /// The subject that it is, as AuthZEN and SCIM name them: `user:ana` is `ana`, and `ward:4` is
     /// `ward/4`. That is how a suspension reaches every model.
     #[inline]
@@ -140,10 +145,10 @@ pub(crate) fn spellings_by(
     name: &str,
     parse: impl Fn(&str) -> Option<Object<'_>>,
 ) -> impl Iterator<Item = Cow<'_, str>> {
-    let as_subject = parse(name).map(|object| object.subject().to_string());
+    let as_subject = parse(name).map(|object| object.subject().into());
     let as_object = || {
         let (kind, id) = name.split_once('/').unwrap_or((USER, name));
-        let object = Object { kind, id }.to_string();
+        let object = Object { kind, id }.spelled();
         parse(&object).is_some_and(|it| *it.subject() == *name).then_some(object)
     };
     std::iter::once(Cow::Borrowed(name)).chain(as_subject.or_else(as_object).map(Cow::Owned))
