@@ -19,7 +19,7 @@ use inforce_protocol::node::Grantor;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::sleep;
+use tokio::time::sleep_until;
 
 use super::attempt::Attempt;
 use super::scheduler::{Demand, Lane, Scheduler, Slip};
@@ -30,6 +30,11 @@ use crate::shared_state::SharedState;
 
 /// How often the scheduler is asked again while something waits for room.
 const TICK: Duration = Duration::from_millis(2);
+
+/// Each node gathers for each lane, so together they can submit thousands of batches a second, and
+/// each append costs every node a sync and every cache a turn. So while one is on its way, the next
+/// is gathered until this long after it. Nothing is held up by an idle log, and a lock-out never is.
+const SPACING: Duration = Duration::from_millis(2);
 
 /// How often it looks for what has waited too long, for its turn or to be in force.
 const TIDY_INTERVAL: Duration = Duration::from_millis(250);
@@ -222,20 +227,28 @@ impl Driver {
         let mut appending = FuturesUnordered::new();
         let append =
             async |Append { commands, senders }| (senders, log.append_as_leader(commands).await);
+        let mut appended_at = Instant::now();
         loop {
             std::iter::from_fn(|| own.try_recv().ok()).for_each(|order| self.obey(order));
             std::iter::from_fn(|| submitted.try_recv().ok()).for_each(|it| self.receive(it));
             // The borrow must end first: whoever has the grantor may be waiting for this watch's writer.
             let position = *in_force.borrow_and_update();
             self.release(position);
-            appending.extend(self.next_appends().into_iter().map(append));
+            let now = Instant::now();
+            let mut next_look = appended_at + SPACING;
+            if next_look <= now || appending.is_empty() || self.scheduler.has_lock_out() {
+                let appends = self.next_appends();
+                appended_at = if appends.is_empty() { appended_at } else { now };
+                appending.extend(appends.into_iter().map(append));
+                next_look = now + TICK;
+            }
             tokio::select! {
                 biased;
                 Some((senders, outcomes)) = appending.next() => self.settle(senders, outcomes),
                 Some(order) = own.recv() => self.obey(order),
                 Some(submission) = submitted.recv() => self.receive(submission),
                 Ok(()) = in_force.changed(), if !self.spreading.is_empty() => {}
-                () = sleep(TICK), if !self.scheduler.is_idle() => {}
+                () = sleep_until(next_look.into()), if !self.scheduler.is_idle() => {}
             }
         }
     }

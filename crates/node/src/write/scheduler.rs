@@ -203,6 +203,11 @@ impl<T> Scheduler<T> {
         self.lines.iter().all(|line| line.waiting.is_empty())
     }
 
+    /// Whether an entry of the most urgent lane waits.
+    pub(crate) fn has_lock_out(&self) -> bool {
+        !self.lines[Lane::LockOut as usize].waiting.is_empty()
+    }
+
     /// Removes the entries that have waited too long, of those that `may_be_refused`.
     pub(crate) fn turn_away(&mut self, now: Instant, may_be_refused: fn(&T) -> bool) -> Vec<T> {
         let is_overdue =
