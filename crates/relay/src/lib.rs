@@ -7,6 +7,7 @@
 
 pub mod apart;
 mod hub;
+mod machines;
 mod node_links;
 mod own_node;
 mod past;

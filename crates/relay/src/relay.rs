@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::hub::Hub;
+use crate::machines::Machines;
 use crate::past::Past;
 use crate::responder::Responder;
 use crate::turns::{self, Mail, Mailbox};
@@ -71,6 +72,7 @@ pub struct Relay {
     pub(crate) hub: Mutex<Hub>,
     pub(crate) past: Past,
     pub(crate) responder: Responder,
+    pub(crate) machines: Arc<Machines>,
     pub(crate) mailboxes: Box<[Mailbox]>,
     pub(crate) members: watch::Sender<Arc<Membership>>,
     /// Wakes the task that keeps time, when the next tick has come forward.
@@ -113,6 +115,7 @@ impl Relay {
             runtimes,
             mailboxes: (0..threads.get()).map(|_| Mailbox::new()).collect::<io::Result<_>>()?,
             members: watch::Sender::default(),
+            machines: Arc::default(),
             ticker: Notify::new(),
             has_left: CancellationToken::new(),
             turns: AtomicU64::new(0),
@@ -136,7 +139,8 @@ impl Relay {
             self.threads.store(new + 1, Relaxed);
         }
         drop(seating);
-        self.mailboxes[thread].post(Mail::Link(server, Box::new(link.into_wire()?)));
+        let presence = self.machines.enter(link.peer_ip()?);
+        self.mailboxes[thread].post(Mail::Link(server, Box::new(link.into_wire()?), presence));
         Ok(())
     }
 

@@ -30,6 +30,7 @@ pub(crate) use self::mailbox::{Mail, Mailbox};
 use self::peer::Peer;
 use self::small_ranges::SmallRanges;
 use crate::Relay;
+use crate::machines::Presence;
 
 /// After this many turns the thread reads again, so a request that is to be answered at once waits
 /// for a fraction of a millisecond, and not for the round.
@@ -133,6 +134,7 @@ impl Turns {
             mailbox.answer_ring();
             let now = clocks();
             self.table.set_wall_clock(now, UNIX_EPOCH.elapsed().unwrap_or_default());
+            upstream.set_neighbours(self.relay.machines.neighbours());
             self.table.sync(now, upstream);
         });
     }
@@ -169,8 +171,8 @@ impl Turns {
 
     fn on_mail(&mut self, mail: Mail) {
         match mail {
-            Mail::Link(server, wire) => {
-                if let Err(error) = self.open(server, *wire) {
+            Mail::Link(server, wire, presence) => {
+                if let Err(error) = self.open(server, *wire, presence) {
                     tracing::debug!(%server, %error, "cannot take a cache's link");
                 }
             }
@@ -178,9 +180,9 @@ impl Turns {
         }
     }
 
-    fn open(&mut self, server: CacheName, wire: Wire) -> Result<(), LinkError> {
+    fn open(&mut self, server: CacheName, wire: Wire, presence: Presence) -> Result<(), LinkError> {
         let may_hold = wire.peer_certificate().may_hold;
-        let peer = Box::new(Peer::new(&self.relay, wire)?);
+        let peer = Box::new(Peer::new(&self.relay, wire, presence)?);
         let link = self.vacant.last().copied().unwrap_or(self.peers.len());
         let data = EventData::new_u64(link as u64);
         epoll::add(&self.epoll, &peer.wire, data, peer.interest).map_err(io::Error::from)?;

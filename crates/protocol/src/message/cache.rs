@@ -56,7 +56,7 @@ pub enum Want {
     Confirmation,
     /// A lease.
     Lease {
-        /// How long it should last from when it is granted.
+        /// How long it should last from when it is granted, if that is fixed. Otherwise the relay decides.
         length: Duration,
         /// The cache is so far away that a shorter one would be over before the next arrived.
         least: Duration,

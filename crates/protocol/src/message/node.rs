@@ -121,7 +121,7 @@ pub struct NodeGrant {
 pub struct Fleet {
     /// How many there are.
     pub caches: u32,
-    /// The lease that the median server asks for.
+    /// The lease that the median server needs.
     pub usual_lease: Duration,
     /// Their rounds begin whenever the wall clock shows a multiple of this.
     pub beat: Duration,
@@ -138,7 +138,7 @@ pub struct Summary {
     pub caches: u32,
     /// The caches that have a link to it and depend on the relays inside the nodes (R3).
     pub linked: u32,
-    /// The lease that its median server asks for.
+    /// The lease that its median server needs.
     pub usual_lease: Duration,
     /// The time in which each of its caches has one turn.
     pub round: Duration,

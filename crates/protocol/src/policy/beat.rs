@@ -11,6 +11,7 @@
 use std::time::Duration;
 
 use super::LONGEST_ROUND;
+use super::pace::Outlook;
 use crate::{Incarnation, Moment};
 
 /// Two clocks are never read at quite the same time, and the beats must not move with each reading.
@@ -20,9 +21,17 @@ const READING_ERROR_NS: u64 = 100_000;
 const SPREAD_FOR_EACH: Duration = Duration::from_micros(12);
 const WIDEST_SPREAD: Duration = Duration::from_millis(14);
 
-/// The time within which all threads begin a round, in a `fleet` of so many caches. No beat is shorter.
-pub(crate) fn spread(fleet: u32) -> Duration {
-    (SPREAD_FOR_EACH * fleet).min(WIDEST_SPREAD)
+/// An agent that has its machine to itself takes 2% of a core at this beat. With so many neighbours it has
+/// the widest.
+const SPREAD_ALONE: Duration = Duration::from_millis(5);
+const FULL_MACHINE: u32 = 128;
+
+/// The time within which all threads begin a round. No beat is shorter. It follows the caches that share a
+/// machine, of which there are no more than the fleet has.
+pub(super) fn spread(outlook: &Outlook) -> Duration {
+    let neighbours = outlook.neighbours.map_or(FULL_MACHINE, |it| it.min(FULL_MACHINE));
+    let for_machine = SPREAD_ALONE + (WIDEST_SPREAD - SPREAD_ALONE) * neighbours / FULL_MACHINE;
+    for_machine.min(SPREAD_FOR_EACH * outlook.fleet.caches)
 }
 
 /// The share of the spread by which a `relay`'s `thread` begins late. However many of its threads have
@@ -96,7 +105,7 @@ mod tests {
     fn a_relays_threads_begin_their_rounds_evenly_apart() {
         let now = Moment::ZERO + MS * 1_200;
         let begins = |thread| {
-            let offset = spread(1_000).mul_f64(place(Incarnation([160; 16]), thread));
+            let offset = (MS * 12).mul_f64(place(Incarnation([160; 16]), thread));
             Beat { period: MS * 12, offset, ..Beat::default() }.next(now).since(now).as_micros()
         };
         assert_eq!([0, 1, 2, 3].map(begins), [7_500, 1_500, 10_500, 4_500]);

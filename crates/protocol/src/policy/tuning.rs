@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::{ASKS_WITHIN, MAX_LEASE};
 
-/// The least that a cache asks for, and so what a silent server costs a write in a healthy fleet.
+/// The shortest lease, and so what a silent server costs a write in a healthy fleet.
 pub(crate) const SHORTEST_LEASE: Duration = Duration::from_millis(25);
 
 /// The most that a relay grants a cache, unless its operator, its own round or most servers need more.
@@ -16,8 +16,8 @@ pub(crate) const LONGEST_WITH_TIME_HELD: Duration = DEFAULT_LONGEST_LEASE.satura
 /// A cache on the shortest lease has a turn at least this often.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(10);
 
-/// A relay that trusts its clock renews this often, for as long as it has caches.
-pub(crate) const RELAY_RENEWS_EVERY: Duration = Duration::from_millis(25);
+/// A relay's thread looks this often at what its caches need.
+pub(crate) const REVIEW_EVERY: Duration = Duration::from_millis(50);
 
 /// A relay without caches asks each node for an empty lease this often, and so knows that it could serve.
 pub(crate) const RELAY_PROBES_EVERY: Duration = Duration::from_millis(250);

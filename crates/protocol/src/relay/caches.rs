@@ -38,8 +38,7 @@ pub(super) struct Cache {
     health: Health,
     is_home: bool,
     is_listed: bool,
-    /// What it asks for, and what it would get if the relay's own leases allowed.
-    pub(super) asked: Duration,
+    /// What it would get if the relay's own leases allowed.
     pub(super) lease: Duration,
     /// From its last grant until all its leases end. An earlier one may outlast the renewal (N1).
     leased_for: Duration,
@@ -204,9 +203,8 @@ impl Caches {
         (weighted_median(&mut votes).unwrap_or_default(), votes.len() as u32)
     }
 
-    pub(super) fn digest(&self, now: Moment, round: Duration) -> Digest {
-        let mut digest = Digest { round, ..Digest::default() };
-        let mut asked = Vec::new();
+    pub(super) fn digest(&self, now: Moment) -> Digest {
+        let mut digest = Digest::default();
         let [mut last_heard, mut last_home] = [None; 2];
         let heard =
             self.book.rows().filter(|row| row.about.left_at.is_none() && !row.is_silent(now));
@@ -225,12 +223,10 @@ impl Caches {
             digest.linked += u32::from(about.links > 0 && about.health.uses_nodes);
             digest.caches += u32::from(about.is_home);
             if about.is_home && last_home.replace(about.server) != Some(about.server) {
-                asked.push((about.asked, 1));
+                digest.servers += 1;
             }
         }
         digest.seen.answering = self.answering;
-        digest.servers = asked.len() as u32;
-        digest.usual_lease = weighted_median(&mut asked).unwrap_or_default();
         digest
     }
 

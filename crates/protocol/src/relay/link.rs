@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::policy::flow::{Flow, Stopwatch};
+use crate::policy::pace::Follower;
 use crate::{
     CacheName, CacheRequest, Health, Incarnation, Moment, Origin, Position, RequestId, Want,
 };
@@ -55,9 +55,6 @@ pub(super) struct Subscription {
     pub(super) number: u32,
     /// The end of the ranges that it has been sent.
     pub(super) offered: Position,
-    /// Whether it has been sent none yet.
-    pub(super) is_new: bool,
-    pub(super) flow: Flow,
 }
 
 /// The lists that a link may be in. It is in each at most once.
@@ -96,10 +93,7 @@ pub(super) struct Last {
 pub(super) struct Link {
     pub(super) server: CacheName,
     pub(super) may_hold: bool,
-    /// The round trip between the two kernels, if that is known. Any that the programs time would take
-    /// a queue that never empties for distance.
-    pub(super) line: Option<Duration>,
-    pub(super) stopwatch: Stopwatch,
+    pub(super) follower: Follower,
     pub(super) last: Option<Last>,
     /// The history for which it has been shown the present founding records.
     pub(super) shown_for: Option<Origin>,
@@ -108,10 +102,6 @@ pub(super) struct Link {
     /// Oldest first.
     pub(super) asked: VecDeque<Asked>,
     pub(super) subscription: Option<Subscription>,
-    /// When its next lease is due, if no range comes before.
-    pub(super) renew_at: Moment,
-    /// Since when its turn has been due.
-    pub(super) ready_at: Moment,
     pub(super) timer: Option<Moment>,
     pub(super) is_in: [bool; Queue::COUNT],
 }
@@ -121,16 +111,13 @@ impl Link {
         Self {
             server,
             may_hold: false,
-            line: None,
-            stopwatch: Stopwatch::default(),
+            follower: Follower::of(&server),
             last: None,
             shown_for: None,
             knows_revoked: false,
             is_owed_news: false,
             asked: VecDeque::new(),
             subscription: None,
-            renew_at: Moment::ZERO,
-            ready_at: Moment::ZERO,
             timer: None,
             is_in: [false; Queue::COUNT],
         }
@@ -158,6 +145,11 @@ impl Link {
                 });
             }
         }
+    }
+
+    /// Whether the cache had no lease when it last asked for one.
+    pub(super) fn has_lapsed(&self) -> bool {
+        self.asked.back().is_some_and(|it| it.health.refusing)
     }
 
     /// Takes the newest request that `can_be_answered`, and drops those that its answer serves too.

@@ -18,17 +18,11 @@ use super::link::{Asked, Last, Link, Queue, Subscription};
 use super::turns::Turns;
 use super::upstream::{News, Slot};
 use super::{Clocks, Step, Upstream};
-use crate::policy::due::Due;
-use crate::policy::flow::Flow;
-use crate::policy::hold_ups::HoldUps;
-use crate::policy::length::{Limits, Longest, distance_of_cache};
-use crate::policy::pacer::Pacer;
+use crate::policy::Overrule;
+use crate::policy::pace::{Outlook, Pace};
 use crate::policy::tuning::{LEFT_FOR, RELAY_PROBES_EVERY};
-use crate::policy::{Overrule, beat};
 use crate::timeline::Timeline;
-use crate::{
-    CacheName, CacheRequest, CacheView, FromRelay, LogPrefix, Moment, Readiness, ToRelay, Want,
-};
+use crate::{CacheName, CacheRequest, CacheView, FromRelay, LogPrefix, Moment, Readiness, ToRelay};
 
 /// How often a table counts how far its servers have got, while a write waits for some of them (P1).
 const COUNT_EVERY: Duration = Duration::from_millis(10);
@@ -51,13 +45,8 @@ pub struct Table {
     caches: Caches,
     holders: Holders,
     turns: Turns,
-    pacer: Pacer,
-    due: Due,
-    limits: Limits,
-    hold_ups: HoldUps,
+    pace: Pace,
     overrule: Option<Overrule>,
-    /// The longest lease that it has lately had to grant.
-    longest: Longest,
     slot: Slot,
     /// Those that any of the relay's tables has lately heard.
     servers: u32,
@@ -80,12 +69,8 @@ impl Table {
             caches: Caches::default(),
             holders: Holders::default(),
             turns: Turns::default(),
-            pacer: Pacer::default(),
-            due: Due::default(),
-            limits: Limits::default(),
-            hold_ups: HoldUps::default(),
+            pace: Pace::default(),
             overrule: None,
-            longest: Longest::default(),
             slot: Slot::default(),
             servers: 0,
             steps: VecDeque::new(),
@@ -103,7 +88,7 @@ impl Table {
 
     /// The wall clock shows `unix`. It serves only to begin rounds together with other relays.
     pub fn set_wall_clock(&mut self, now: Clocks, unix: Duration) {
-        self.pacer.beat.set_clock(now.raw, unix);
+        self.pace.set_wall_clock(now.raw, unix);
     }
 
     /// Whoever proved to be `server` has opened a link. Keep the numbers of links small.
@@ -119,13 +104,13 @@ impl Table {
 
     /// The kernel has timed this `round_trip` on `link`.
     pub fn set_line(&mut self, link: usize, round_trip: Duration) {
-        self.turns.link(link).into_iter().for_each(|link| link.line = Some(round_trip));
+        self.turns.link(link).into_iter().for_each(|link| link.follower.line = Some(round_trip));
     }
 
     /// The link has ended. Its cache's leases stand, since its workers may still be reading (C5).
     pub fn close(&mut self, link: usize) {
         let Some(closed) = self.turns.close(link) else { return };
-        self.pacer.followers -= u32::from(closed.subscription.is_some());
+        self.pace.close(closed.follower, closed.subscription.is_some());
         if let Some(last) = closed.last {
             self.caches.book[last.row].about.links -= 1;
             self.caches.has_changed[1] = true;
@@ -164,20 +149,12 @@ impl Table {
         let entry = &mut self.caches.book[row];
         entry.about.links += u32::from(known.is_none());
         entry.about.left_at.take_if(|left_at| now >= *left_at + LEFT_FOR);
-        if let Some(last) = known
-            && self.due.is_behind(now, last.applied, self.limits.ordinary())
-        {
+        if let Some(last) = known {
             let under_lease = now.min(entry.account.last_expiry()).since(last.arrived);
-            self.hold_ups.charge(now, link.server, under_lease);
+            self.pace.charge(now, &link.follower, last.applied, under_lease);
         }
         entry.account.report(applied, &self.history);
-        link.stopwatch.report(now, &mut self.pacer, applied.position);
-        if let Some(subscription) = &mut link.subscription {
-            subscription.flow.report(now, &mut self.pacer, applied.position);
-            if let Want::Lease { least, .. } = request.want {
-                subscription.flow.distance = distance_of_cache(least);
-            }
-        }
+        self.pace.hear(now, &mut link.follower, applied.position);
         if known.is_some_and(|last| id < last.id) {
             return;
         }
@@ -195,12 +172,19 @@ impl Table {
     /// Exchanges news with the upstream half, which must then be ticked.
     pub fn sync(&mut self, now: Clocks, upstream: &mut Upstream) {
         self.trusts_clock = upstream.settings.trusts_clock;
-        self.limits.longest = upstream.settings.longest_lease;
-        self.pacer.follow(upstream.news.fleet, beat::place(upstream.incarnation, self.index));
+        let outlook = Outlook {
+            fleet: upstream.news.fleet,
+            longest_lease: upstream.settings.longest_lease,
+            asks_nodes: (!self.trusts_clock).then_some(upstream.news.round_trip),
+            nodes_delay: upstream.news.nodes_delay,
+            bulk_upto: upstream.news.bulk_upto,
+            neighbours: upstream.neighbours,
+        };
+        self.pace.follow(now.raw, outlook, upstream.incarnation, self.index);
         self.take_news(now, &upstream.news);
         // A table that had no vouch must have one before it records anything (T2).
         self.caches.book.vouch(now.raw, &self.history);
-        self.due.floor(now.raw, self.least_floor());
+        self.pace.floor(now.raw, self.least_floor());
         let round = upstream.next_round();
         while let Some(link) = self.turns.pop(Queue::Heard) {
             self.attend(now, link, round);
@@ -219,19 +203,19 @@ impl Table {
         upstream.slots[self.index] = self.slot.clone();
         self.servers = upstream.slots.iter().map(|slot| slot.digest.seen.servers).sum();
         if is_counting {
-            self.due.count(&mut Vec::from_iter(upstream.slots.iter().map(|slot| slot.vote)));
+            self.pace.count(&mut Vec::from_iter(upstream.slots.iter().map(|slot| slot.vote)));
         }
     }
 
     /// When to sync next, by the raw clock, unless something happens before.
     pub fn next_wake(&self) -> Option<Moment> {
-        let turn = (self.turns.len(Queue::Ready) > 0).then(|| self.pacer.next_turn());
+        let turn = (self.turns.len(Queue::Ready) > 0).then(|| self.pace.free_turn());
         Some(turn.into_iter().chain(self.turns.next_timer()).fold(self.wake_at, Moment::min))
     }
 
     /// Every cache whose home this is or lately was, unless it has left, has been replaced or is long gone.
     pub fn caches(&self, now: Clocks) -> impl Iterator<Item = CacheView> {
-        self.caches.views(now.raw, &self.arrivals, self.limits.cycle)
+        self.caches.views(now.raw, &self.arrivals, self.pace.cycle())
     }
 
     fn take_news(&mut self, now: Clocks, news: &News) {
@@ -253,10 +237,6 @@ impl Table {
                 self.turns.disturb_all(|link| link.knows_revoked = false);
             }
         }
-        self.limits.usual = news.fleet.usual_lease;
-        let asks_nodes = if self.trusts_clock { Duration::ZERO } else { news.round_trip };
-        self.limits.round = self.pacer.round();
-        self.limits.cycle = self.limits.round.max(asks_nodes);
         if let Some(head) =
             news.head.as_ref().filter(|it| it.history.position() > self.history.position())
         {
@@ -264,7 +244,7 @@ impl Table {
             self.arrivals.raise(now.raw, now.raw, self.history.position());
             // A table without a vouch has slept through ranges that are long since due.
             let bytes = if self.slot.vouch.is_some() { news.bytes - last.bytes } else { 0 };
-            self.due.weigh(now.raw, self.history.position(), bytes);
+            self.pace.weigh(now.raw, self.history.position(), bytes);
             self.look_again(now, Queue::Fed);
         }
         if last.backing != news.backing {
@@ -277,7 +257,7 @@ impl Table {
         self.news = News { epoch, readiness: self.news.readiness, ..News::default() };
         self.history = LogPrefix::default();
         self.arrivals = Timeline::default();
-        self.due = Due::default();
+        self.pace.start_over();
         self.caches.book.clear_accounts();
         self.slot = Slot { digest: self.slot.digest, ..Slot::default() };
         self.turns.disturb_all(|link| {
@@ -318,11 +298,10 @@ impl Table {
         }
         if follow != link.subscription.as_ref().map(|it| it.number) {
             let offered = last.applied;
-            let flow = Flow::default();
-            let new = follow.map(|number| Subscription { number, offered, is_new: true, flow });
-            self.pacer.followers += u32::from(new.is_some());
-            if std::mem::replace(&mut link.subscription, new).is_some() {
-                self.pacer.followers -= 1;
+            let new = follow.map(|number| Subscription { number, offered });
+            let had_one = std::mem::replace(&mut link.subscription, new).is_some();
+            self.pace.resubscribe(&mut link.follower, had_one, follow.is_some());
+            if had_one {
                 self.steps.push_back(Step::StopFeeding(index));
             }
         }
@@ -332,7 +311,7 @@ impl Table {
             self.steps.push_back(Step::Send(index, FromRelay::Grant(grant)));
         }
         for request in asked.iter_mut().rev().take_while(|it| it.round == Asked::UNSYNCED) {
-            self.admit(now, &last, request, round);
+            self.admit(now, index, &last, request, round);
         }
         self.turns.link(index).into_iter().for_each(|link| link.asked = std::mem::take(&mut asked));
         self.schedule(now, index);
@@ -342,36 +321,33 @@ impl Table {
         if now >= self.pruned_at + PRUNE_EVERY {
             self.pruned_at = now;
             self.caches.prune(now);
-            self.hold_ups.prune(now);
         }
         let digest_every =
             |caches: &Caches| if caches.has_changed[1] { DIGEST_SOON } else { RELAY_PROBES_EVERY };
         if now >= self.digested_at + digest_every(&self.caches) {
             self.digested_at = now;
             self.caches.has_changed[1] = false;
-            self.slot.digest = self.caches.digest(now, self.pacer.round());
-            self.slot.digest.needed_beat = self.pacer.needed_beat(self.news.fleet.caches);
+            self.slot.digest = self.caches.digest(now);
         }
+        self.slot.digest.round = self.pace.round();
+        (self.slot.digest.usual_lease, self.slot.digest.needed_beat) = self.pace.needs();
         let vouched = self.caches.book.vouch(now, &self.history);
-        let is_serving = self.pacer.followers > 0 || self.caches.book.has_leases(now);
+        let is_serving = self.pace.followers() > 0 || self.caches.book.has_leases(now);
         let vouch = is_serving.then_some(vouched);
         if std::mem::take(&mut self.caches.has_changed[0]) || vouch != self.slot.vouch {
             // Without a vouch, no cache of its own is being fed.
             let position = vouch.unwrap_or(self.history.position().next());
             self.slot.census = self.caches.census(now, &self.history, position);
         }
-        if self.pacer.followers == 0 {
-            self.longest = Longest::default();
-        }
         if !is_serving {
             // The relay may report whatever comes, so nothing may be granted before the next sync.
             self.news.backing = Default::default();
         }
         self.slot.vouch = vouch;
-        self.slot.followers = self.pacer.followers;
-        self.slot.longest = self.longest.get(now);
+        self.slot.followers = self.pace.followers();
+        self.slot.longest = self.pace.longest(now);
         let is_waited_for = vouched < self.history.position();
-        let is_draining = is_serving && self.pacer.followers == 0;
+        let is_draining = is_serving && self.pace.followers() == 0;
         let soon = (is_waited_for || is_draining).then(|| now + COUNT_EVERY);
         let expiry = self.caches.book.next_vouch_by_time(now).filter(|_| is_waited_for);
         let digest = self.digested_at + digest_every(&self.caches);

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::holding::{GrantorsClock, Held, Unusable};
-use crate::policy::length::{Distance, Lateness};
-use crate::policy::tuning::{REDIAL_AFTER, RELAY_PROBES_EVERY};
+use crate::policy::length::{Distance, Recent};
+use crate::policy::tuning::{LATELY, REDIAL_AFTER, RELAY_PROBES_EVERY};
 use crate::time::usable;
 use crate::{LogPrefix, MAX_LEASE, Moment, NodeGrant, Position, RequestId};
 
@@ -47,7 +47,7 @@ pub(super) struct Uplink {
     /// When it last granted anything, whether the relay could use that or not.
     pub(super) granted_at: Option<Moment>,
     pub(super) distance: Distance,
-    pub(super) lateness: Lateness,
+    worst_delay: Recent,
 }
 
 impl Uplink {
@@ -61,8 +61,8 @@ impl Uplink {
 
     /// T5: the relay has forgotten what it granted, so it gives up these leases and never reports for them.
     pub(super) fn disown(&mut self) {
-        let Self { is_connected, distance, lateness, .. } = *self;
-        *self = Self { is_connected, distance, lateness, ..Self::default() };
+        let Self { is_connected, distance, .. } = *self;
+        *self = Self { is_connected, distance, ..Self::default() };
     }
 
     /// Whether it could be asked now. A request that fills the window may have been lost.
@@ -81,6 +81,11 @@ impl Uplink {
         self.unanswered.front().map(|&sent| sent + 2 * self.distance.get() + late_by)
     }
 
+    /// The most that an answer has lately been late, besides its distance.
+    pub(super) fn worst_delay(&self, now: Moment) -> Duration {
+        self.worst_delay.highest(now, LATELY / 2)
+    }
+
     /// Request `id` is going out, for a lease of this `length`.
     pub(super) fn ask(&mut self, now: Moment, id: RequestId, length: Duration) {
         self.last = Some(id);
@@ -97,8 +102,8 @@ impl Uplink {
         while let Some(earlier) = self.unanswered.pop_front_if(|it| *it <= sent) {
             if earlier == sent {
                 self.distance.observe(now, now.since(sent).min(REDIAL_AFTER));
-                let distance = self.distance.get();
-                self.lateness.observe(now, now.since(sent + distance), distance);
+                let delay = now.since(sent + self.distance.get());
+                self.worst_delay.note(now, LATELY / 2, delay, Duration::max);
             }
         }
     }

@@ -51,8 +51,9 @@ pub(super) struct News {
     pub(super) readiness: Readiness,
     pub(super) histories: Arc<Histories>,
     pub(super) fleet: Fleet,
-    /// To a majority of the nodes.
+    /// To a majority of the nodes, and the most that their answers have lately been late.
     pub(super) round_trip: Duration,
+    pub(super) nodes_delay: Duration,
 }
 
 /// What one table said when it last synced.
@@ -95,6 +96,7 @@ pub struct Upstream {
     pub(super) news: News,
     pub(super) slots: Vec<Slot>,
     pub(super) roll: Roll,
+    pub(super) neighbours: Option<u32>,
     nodes: BTreeMap<NodeName, Uplink>,
     requests: Requests,
     /// When the present round began, and the length that its requests ask for.
@@ -108,6 +110,8 @@ pub struct Upstream {
     oldest_version: Option<Version>,
     /// What the last summary said that the nodes should hear of soon if it changes.
     summarized: (u32, u32, Option<Version>),
+    /// The longest lease and beat that any table needed at the last summary.
+    needed: (Duration, Duration),
     next_tick: Moment,
     effects: VecDeque<Effect>,
 }
@@ -122,6 +126,7 @@ impl Upstream {
             news: News { histories, ..News::default() },
             slots: vec![Slot::default(); settings.tables],
             roll: Roll::default(),
+            neighbours: None,
             nodes: BTreeMap::new(),
             requests: Requests::default(),
             round_began: None,
@@ -133,6 +138,7 @@ impl Upstream {
             is_slow: false,
             oldest_version: None,
             summarized: Default::default(),
+            needed: Default::default(),
             next_tick: now,
             effects: VecDeque::new(),
         }
@@ -181,6 +187,12 @@ impl Upstream {
     /// Says whether its node is [slower than the others](crate::policy::DelayMeter).
     pub fn set_slow(&mut self, is_slow: bool) {
         self.is_slow = is_slow;
+    }
+
+    /// Says how many caches share a typical one's machine, if that can be told. The fewer they are, the
+    /// more often they may have turns.
+    pub fn set_neighbours(&mut self, neighbours: Option<u32>) {
+        self.neighbours = neighbours;
     }
 
     /// V1: the oldest version that the links of its caches speak.

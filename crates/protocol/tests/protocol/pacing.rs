@@ -145,7 +145,6 @@ fn caches_whose_relays_are_all_overloaded_stop_moving_and_refuse_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "checks were refused")]
-fn known_issue_a_sudden_tenfold_overload_of_every_relay_refuses_checks() {
+fn a_sudden_tenfold_overload_of_every_relay_refuses_nothing() {
     overload_every_relay(micros(500));
 }

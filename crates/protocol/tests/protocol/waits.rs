@@ -105,27 +105,61 @@ fn a_lapse_that_checks_wait_out_is_not_shown_as_refusing_and_a_lasting_one_is() 
     assert!(world.views()[0].refusing && !world.views()[1].refusing);
 }
 
+/// Freezes the first so many caches for this `span`, and returns the longest that their checks then wait.
+fn stall(world: &mut World, caches: usize, span: Duration) -> Duration {
+    world.freeze((0..caches).map(At::Cache));
+    world.run(span);
+    world.release();
+    world.run(ms(503));
+    world.longest_lapse(0..caches)
+}
+
 #[test]
-fn a_lease_follows_its_own_holders_delays_and_then_forgets_them() {
-    let mut world = fleet(2);
-    let stall = |world: &mut World, span| {
-        world.freeze([At::Cache(0)]);
-        world.run(span);
-        world.release();
-        world.run(ms(503));
-        world.longest_lapse([0])
-    };
-    assert!(stall(&mut world, ms(30)) > Duration::ZERO);
-    let lapses = (0..10).filter(|_| !stall(&mut world, ms(30)).is_zero()).count();
+fn a_server_that_stalls_keeps_the_shortest_lease_and_only_its_own_checks_wait() {
+    let mut world = fleet(9);
+    for _ in 0..10 {
+        assert!(stall(&mut world, 1, ms(30)) <= ms(30));
+        assert!(world.caches.iter().all(|it| it.replica.lease() == SHORTEST));
+    }
+    assert_eq!(world.longest_lapse(1..9), Duration::ZERO);
+}
+
+#[test]
+fn a_relay_that_stalls_lengthens_no_lease_and_its_death_costs_a_write_under_50_ms() {
+    for phase in 0..10 {
+        let mut world = World::new(3);
+        let sites = [0; 3].map(|_| world.add_site(1, ms(0)));
+        sites.iter().for_each(|site| world.add_caches(3, site));
+        // The caches have no other relay to turn to.
+        world.hold(|from, to, _| matches!((from, to), (At::Relay(0..3), At::Cache(_))));
+        world.settle();
+        let stalling = At::Relay(sites[0][0]);
+        for _ in 0..5 {
+            world.freeze([stalling]);
+            world.run(ms(50));
+            world.release_member(stalling);
+            world.keep_writing(ms(2), ms(100 + 2 * phase));
+        }
+        world.freeze([stalling]);
+        let wait = world.keep_writing(ms(2), ms(100));
+        assert!(wait < ms(50), "{wait:?}");
+    }
+}
+
+#[test]
+fn leases_follow_the_delays_of_most_servers_and_then_forget_them() {
+    let mut world = fleet(9);
+    assert!(stall(&mut world, 9, ms(30)) > Duration::ZERO);
+    let lapses = (0..10).filter(|_| !stall(&mut world, 9, ms(30)).is_zero()).count();
     assert_eq!(lapses, 0);
-    let lease = |world: &World, cache: usize| Replica::lease(&world.caches[cache].replica);
-    assert!((ms(50)..=ms(80)).contains(&lease(&world, 0)), "{:?}", lease(&world, 0));
-    assert_eq!(lease(&world, 1), SHORTEST);
-    world.run(ms(20_000));
-    assert_eq!(lease(&world, 0), SHORTEST);
+    let lease = |world: &World| Replica::lease(&world.caches[0].replica);
+    assert!((ms(40)..=ms(80)).contains(&lease(&world)), "{:?}", lease(&world));
+    world.run(ms(2_000));
+    assert_eq!(lease(&world), SHORTEST);
     // No lease would have covered this one.
-    stall(&mut world, ms(3_000));
-    assert_eq!(lease(&world, 0), SHORTEST);
+    stall(&mut world, 9, ms(3_000));
+    world.run(ms(2_000));
+    assert_eq!(lease(&world), SHORTEST);
 }
 
 #[test]

@@ -11,9 +11,11 @@ use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 use tokio::sync::oneshot;
 
+use crate::machines::Presence;
+
 pub(crate) enum Mail {
     /// A cache of this server has opened a link.
-    Link(CacheName, Box<Wire>),
+    Link(CacheName, Box<Wire>, Presence),
     /// Somebody wants to know the table's caches.
     Survey(oneshot::Sender<Vec<CacheView>>),
 }

@@ -9,6 +9,7 @@ use inforce_protocol::{FromRelay, Incarnation, Moment, Position, ToRelay};
 use rustix::event::epoll::EventFlags;
 
 use crate::Relay;
+use crate::machines::Presence;
 use crate::recipient::Recipient;
 
 /// A cache that asks for more than this many answers without reading one is not waited for.
@@ -19,6 +20,7 @@ const MOST_CREDIT: u64 = 16;
 
 pub(super) struct Peer {
     pub(super) wire: Wire,
+    _presence: Presence,
     /// What the epoll reports of it.
     pub(super) interest: EventFlags,
     pub(super) heard_at: Moment,
@@ -59,7 +61,7 @@ pub(super) enum Place {
 }
 
 impl Peer {
-    pub(super) fn new(relay: &Relay, wire: Wire) -> Result<Self, LinkError> {
+    pub(super) fn new(relay: &Relay, wire: Wire, presence: Presence) -> Result<Self, LinkError> {
         // So a grant has at most about one piece of bulk ahead of it.
         wire.limit_unsent(PART_BYTES)?;
         let server = &wire.peer_certificate().holder;
@@ -67,6 +69,7 @@ impl Peer {
             allowance: relay.lender.incarnations.allowance(Instant::now(), server),
             recipient: Recipient::new(wire.peer_certificate().applicant()?),
             wire,
+            _presence: presence,
             interest: EventFlags::IN,
             heard_at: clock::now(),
             incarnation: None,

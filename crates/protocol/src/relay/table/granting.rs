@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Table;
 use crate::policy::Terms;
-use crate::policy::flow::Sending;
+use crate::policy::pace::{Turn, Wish};
 use crate::relay::link::{Asked, Last, Queue};
 use crate::relay::{Clocks, Step};
 use crate::{Grant, Lease, MAX_CACHE_LEASE, Moment, Position, RequestId, Want};
@@ -23,7 +23,7 @@ impl Table {
                 return turn;
             }
         }
-        while self.pacer.next_turn() <= now.raw {
+        while self.pace.free_turn() <= now.raw {
             let link = self.turns.pop(Queue::Ready)?;
             if let turn @ Some(_) = self.turn(now, link, false) {
                 return turn;
@@ -41,32 +41,23 @@ impl Table {
     }
 
     /// Sets the terms for a request that has arrived before `round` begins.
-    pub(super) fn admit(&mut self, now: Clocks, last: &Last, asked: &mut Asked, round: u64) {
+    pub(super) fn admit(
+        &mut self,
+        now: Clocks,
+        index: usize,
+        last: &Last,
+        asked: &mut Asked,
+        round: u64,
+    ) {
         let mut terms = Terms { length: Duration::ZERO, floor: Position::ZERO };
-        if let Want::Lease { length, least, .. } = asked.want {
-            let allowed = self.limits.length(length, least, asked.health.has_fixed_lease);
-            let is_curtailed =
-                self.hold_ups.are_too_many(now.raw, &self.caches.book[last.row].key.0);
-            let allowed = if is_curtailed { self.limits.curtailed(allowed) } else { allowed };
-            let tolerated = self.limits.tolerated_lag(allowed, least);
-            let is_adaptive = !asked.health.has_fixed_lease;
-            let allowed =
-                if is_adaptive { allowed.max(self.due.least_lease(now.raw)) } else { allowed };
-            let about = &mut self.caches.book[last.row].about;
-            about.asked = length;
-            about.lease = allowed;
-            // Such a lease must also last for the time that its request is held, and cannot be added to.
-            let is_held_within = !self.trusts_clock && is_adaptive;
-            let held = if is_held_within {
-                self.limits.next_turn(allowed, false) + self.news.round_trip
-            } else {
-                Duration::ZERO
-            };
-            let needed = (allowed + held + asked.health.clock.allowance()).min(MAX_CACHE_LEASE);
-            self.longest.note(now.raw, needed);
-            if !self.due.is_behind(asked.arrived, last.applied, tolerated) {
-                terms.length = needed;
-            }
+        if let Want::Lease { length, least, .. } = asked.want
+            && let Some(link) = self.turns.link(index)
+        {
+            let Asked { health, arrived, .. } = *asked;
+            let wish = Wish { length, least, health, applied: last.applied, arrived };
+            let offer = self.pace.offer(now.raw, &mut link.follower, wish);
+            self.caches.book[last.row].about.lease = offer.allowed;
+            terms.length = offer.length;
         }
         let terms =
             self.overrule.map_or(terms, |overrule| overrule(terms, asked.id.number ^ now.raw.0));
@@ -89,21 +80,24 @@ impl Table {
     pub(super) fn schedule(&mut self, now: Clocks, index: usize) {
         let backing = self.news.backing;
         let end = self.history.position();
-        let round = self.limits.cycle;
-        let beat = self.pacer.beat;
         let Some(link) = self.turns.link(index) else { return };
         let synced = || link.asked.iter().filter(|it| it.round != Asked::UNSYNCED);
         let backed = || synced().filter(|it| backing.backs(now.boot, it.round));
         let is_unbacked = backed().count() < synced().count();
-        let is_urgent = backed().any(Asked::is_urgent);
-        let renewal_at = backed().any(Asked::is_renewal).then_some(link.renew_at);
+        let rests_until = self.pace.rests_until(now.raw, &link.follower, link.has_lapsed());
+        let is_urgent = backed().any(Asked::is_urgent) && rests_until <= now.raw;
+        let due_at =
+            |it: &Asked| if it.is_urgent() { Moment::ZERO } else { link.follower.renew_at };
+        let renewal_at =
+            backed().map(due_at).min().filter(|_| !is_urgent).map(|at| at.max(rests_until));
         let lacking = link.subscription.as_ref().filter(|it| it.offered < end);
-        let ranges_at = lacking.map(|it| it.flow.free_at(now.raw, round, beat));
+        let ranges_at =
+            lacking.map(|_| self.pace.ranges_at(now.raw, &link.follower).max(rests_until));
         let is_fed = link.subscription.is_some() && ranges_at.is_none();
         let turn_at = renewal_at.into_iter().chain(ranges_at).min();
         let is_ready = turn_at.is_some_and(|at| at <= now.raw);
         if !link.is_in[Queue::Ready as usize] {
-            link.ready_at = now.raw;
+            link.follower.ready_at = now.raw;
         }
         let queues = [
             (Queue::Unbacked, is_unbacked),
@@ -123,28 +117,23 @@ impl Table {
     fn turn(&mut self, now: Clocks, index: usize, out_of_order: bool) -> Option<Step> {
         let backing = self.news.backing;
         let end = self.history.position();
-        let round = self.limits.cycle;
-        let beat = self.pacer.beat;
         let link = self.turns.link(index)?;
         let last = link.last?;
-        let fed_at = link.subscription.as_ref().map_or(Moment::ZERO, |it| it.flow.fed_at);
-        let ready_at = link.ready_at;
         let is_backed =
             |it: &Asked| it.round != Asked::UNSYNCED && backing.backs(now.boot, it.round);
         let lacking = link.subscription.as_ref().filter(|it| it.offered < end);
-        let is_free = lacking.is_some_and(|it| it.flow.free_at(now.raw, round, beat) <= now.raw);
+        let rests_until = self.pace.rests_until(now.raw, &link.follower, link.has_lapsed());
+        let is_free = lacking.is_some()
+            && self.pace.ranges_at(now.raw, &link.follower).max(rests_until) <= now.raw;
         let offered = lacking.map(|it| it.offered);
-        let is_due = out_of_order || is_free || link.renew_at <= now.raw;
+        let is_due = out_of_order || is_free || link.follower.renew_at.max(rests_until) <= now.raw;
         let asked =
             link.take_asked(|it| is_due && is_backed(it) && (it.is_urgent() || !out_of_order));
         // A cache that is sent no more ranges may have fallen silent, and writes are waiting for it.
         let is_stuck = self.trusts_clock && offered.is_some() && !is_free;
         let asked = asked.map(|it| if is_stuck { it.without_unused_time(now.raw) } else { it });
-        // P1: a lease demands the small ranges that travel with it. Unless the relay trusts its clock,
-        // that would gain nothing, since the lease has been on record from its request (T10).
-        let is_small = link.subscription.as_ref().is_some_and(|it| !it.is_new)
-            && last.applied >= self.news.bulk_upto;
-        let is_demanded = is_free && is_small && !out_of_order && self.trusts_clock;
+        let is_demanded =
+            is_free && !out_of_order && self.pace.demands_ranges(&link.follower, last.applied);
         let asked = asked.map(|it| if is_demanded { Asked { floor: end, ..it } } else { it });
         let is_served = self.caches.book[last.row].about.left_at.is_none();
         let grant = asked.filter(|_| is_served).map(|asked| self.grant(now, &last, &asked));
@@ -152,30 +141,19 @@ impl Table {
         let is_sent = |&after: &Position| if out_of_order { Some(after) < floor } else { is_free };
         let ranges = offered.filter(is_sent).map(|after| (after, end));
         let has_turn = grant.is_some() || ranges.is_some();
-        let taken = (has_turn && !out_of_order).then(|| self.pacer.take_turn(now.raw, fed_at));
         let link = self.turns.link(index)?;
-        let is_timed = has_turn && last.applied >= self.news.bulk_upto;
-        let is_answered = ranges.is_some() || asked.is_some_and(|it| it.is_renewal());
-        if let Some(subscription) = link.subscription.as_ref().filter(|_| is_timed && is_answered) {
-            let due = taken.map_or(now.raw, |it| it.at.max(ready_at));
-            let upto = ranges.map_or(subscription.offered, |(_, upto)| upto);
-            link.stopwatch.start(due + link.line.unwrap_or(subscription.flow.distance), upto);
-        }
-        if let Some(grant) = grant.filter(|grant| !grant.next_turn.is_zero()) {
-            link.renew_at = now.raw + grant.next_turn;
+        if has_turn {
+            let renewal = asked.filter(Asked::is_renewal).zip(grant);
+            let turn = Turn {
+                is_urgent: out_of_order,
+                applied: last.applied,
+                upto: offered.filter(|_| ranges.is_none()).unwrap_or(end),
+                has_ranges: ranges.is_some(),
+                renewal: renewal.map(|(asked, grant)| (asked.arrived, grant.next_turn)),
+            };
+            self.pace.take_turn(now.raw, &mut link.follower, turn);
         }
         if let Some(subscription) = link.subscription.as_mut().filter(|_| ranges.is_some()) {
-            let is_bulk = std::mem::take(&mut subscription.is_new)
-                || subscription.offered < self.news.bulk_upto;
-            let sending = if is_bulk {
-                Sending::Bulk
-            } else if taken.is_some_and(|it| it.is_paced) {
-                Sending::Paced
-            } else {
-                Sending::Free
-            };
-            subscription.flow.send(now.raw, end, sending);
-            subscription.flow.fed_at = taken.map_or(fed_at, |it| it.at);
             subscription.offered = end;
         }
         self.schedule(now, index);
@@ -206,7 +184,7 @@ impl Table {
         if !(backing.is_partial && asked.health.refusing) {
             self.caches.book[last.row].note_grant(now.raw, floor);
         }
-        let next_turn = self.limits.next_turn(from_now, asked.health.has_fixed_lease);
+        let next_turn = self.pace.next_turn(from_now, asked.health.has_fixed_lease);
         let next_turn = if asked.is_renewal() { next_turn } else { Duration::ZERO };
         let lease = Lease { floor: self.history.mark_from(floor), length };
         let reply = Grant { added, ..self.reply(now, last, asked.id, asked.arrived) };
@@ -221,7 +199,7 @@ impl Table {
 
     /// The floor that the policy wants, or the `least` if that is higher.
     fn floor(&mut self, now: Moment, least: Position) -> Position {
-        let floor = self.due.floor(now, self.least_floor()).max(least);
+        let floor = self.pace.floor(now, self.least_floor()).max(least);
         assert!(
             floor <= self.history.position(),
             "T1: a floor is within the log that the relay has"
@@ -245,7 +223,7 @@ impl Table {
             latest: self.history.mark(),
             held,
             next_turn: Duration::ZERO,
-            cycle: if self.slot.vouch.is_some() { self.limits.cycle } else { self.news.round_trip },
+            cycle: if self.slot.vouch.is_some() { self.pace.cycle() } else { self.news.round_trip },
             // C8: the other clock may run 10% slow, and the time must not be late.
             unix_ms: self.news.backing.clock.unix_ms(now.boot - crate::time::usable(held)),
         }

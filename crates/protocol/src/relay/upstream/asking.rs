@@ -6,8 +6,8 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::{Life, Upstream};
-use crate::policy::length::asked_by_relay;
-use crate::policy::tuning::{RELAY_PROBES_EVERY, RELAY_RENEWS_EVERY, SHORTEST_LEASE};
+use crate::policy::length::{asked_by_relay, relay_renews_every};
+use crate::policy::tuning::{RELAY_PROBES_EVERY, SHORTEST_LEASE};
 use crate::policy::weighted_median;
 use crate::relay::Effect;
 use crate::relay::backing::Backing;
@@ -55,14 +55,22 @@ impl Upstream {
         let counts = (digests().map(|it| it.caches).sum(), digests().map(|it| it.linked).sum());
         let news = (counts.0, counts.1, self.oldest_version);
         let has_changed = std::mem::replace(&mut self.summarized, news) != news;
+        // P3: a crowded fleet needs longer leases at once.
+        let needed = digests().fold((Duration::ZERO, Duration::ZERO), |most, it| {
+            (it.usual_lease.max(most.0), it.needed_beat.max(most.1))
+        });
+        let has_risen = needed.0 > self.needed.0 * 5 / 4 || needed.1 > self.needed.1 * 5 / 4;
         let mut summary = None;
-        for uplink in self.nodes.values_mut().filter(|_| has_changed) {
+        for uplink in self.nodes.values_mut().filter(|_| has_changed || has_risen) {
             let soon = now + SUMMARY_SPACING - RELAY_PROBES_EVERY;
             uplink.summarized_at = uplink.summarized_at.map(|at| at.min(soon));
         }
         let is_due = |it: &Uplink| it.summarized_at.is_none_or(|at| now >= at + RELAY_PROBES_EVERY);
         if self.nodes.values().any(|it| it.is_free(now) && is_due(it)) {
             summary = Some(self.summary(now));
+        }
+        if has_risen || summary.is_some() {
+            self.needed = needed;
         }
         for (&node, uplink) in self.nodes.iter_mut().filter(|(_, it)| it.is_free(now) && is_due(it))
         {
@@ -100,7 +108,7 @@ impl Upstream {
             let is_voter =
                 self.news.head.as_ref().is_some_and(|it| it.membership.roster.0.contains(&node));
             let is_due = uplink.asked.is_none_or(|(asked, at)| {
-                asked < round.number && (is_voter || now >= at + RELAY_RENEWS_EVERY)
+                asked < round.number && (is_voter || now >= at + SHORTEST_LEASE)
             });
             let message = match uplink.last.map(|id| id.round.nonce) {
                 last if is_due && uplink.is_free(now) => {
@@ -141,14 +149,12 @@ impl Upstream {
         self.requests.begin(Round { number: self.next_round(), nonce });
         self.news.round_trip =
             self.of_majority(now, |it| it.distance.get()).unwrap_or(self.news.round_trip);
-        let lateness = self.of_majority(now, |it| it.lateness.get(now)).unwrap_or_default();
+        self.news.nodes_delay = self.of_majority(now, |it| it.worst_delay(now)).unwrap_or_default();
         let length = match self.longest_needed() {
             Duration::ZERO => Duration::ZERO,
             // P2: a relay that could not use its last leases would only delay writes with more.
             _ if !self.news.readiness.grants_anything() => Duration::ZERO,
-            longest if self.settings.trusts_clock => {
-                asked_by_relay(longest, self.news.round_trip, lateness)
-            }
+            longest if self.settings.trusts_clock => asked_by_relay(longest, self.news.round_trip),
             // A grantor may cut a sixteenth off a lease.
             longest => longest + longest / 8,
         };
@@ -168,14 +174,6 @@ impl Upstream {
         } else {
             longest
         }
-    }
-
-    /// Whether its renewals are so late that it must cut its caches' leases short. They had better move
-    /// while those still run.
-    pub(super) fn is_running_short(&self, now: Moment) -> bool {
-        let backing = &self.news.backing;
-        let needed = self.time_needed(backing);
-        self.settings.trusts_clock && !needed.is_zero() && backing.until < now + needed
     }
 
     /// How much must be left of `backing`, for it to grant leases of their full length.
@@ -199,7 +197,7 @@ impl Upstream {
         {
             overlap.max(GATHER)
         } else if is_renewing {
-            RELAY_RENEWS_EVERY
+            relay_renews_every(length)
         } else {
             return Some(began + RELAY_PROBES_EVERY);
         };

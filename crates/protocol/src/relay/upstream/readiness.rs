@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Life, Upstream};
-use crate::policy::tuning::RELAY_PROBES_EVERY;
+use crate::policy::tuning::{HEARTBEAT, RELAY_PROBES_EVERY};
 use crate::relay::backing::Backing;
 use crate::relay::uplink::Uplink;
 use crate::{Head, Moment, Readiness};
@@ -74,6 +74,19 @@ impl Upstream {
         } else {
             Readiness::CutOff
         }
+    }
+
+    /// Whether the nodes' answers are so late that it must cut a quarter off its caches' leases. They had
+    /// better move while those still run. A relay that has only stalled itself is about to be renewed.
+    fn is_running_short(&self, now: Moment) -> bool {
+        let backing = &self.news.backing;
+        let needed = self.time_needed(backing) * 3 / 4;
+        let is_prompt =
+            |it: &Uplink| it.is_connected && it.late_at(HEARTBEAT / 2).is_none_or(|at| now < at);
+        self.settings.trusts_clock
+            && !needed.is_zero()
+            && backing.until < now + needed
+            && !self.is_true_of_majority(is_prompt)
     }
 
     fn served_head(&self) -> Option<&Head> {

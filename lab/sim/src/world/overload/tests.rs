@@ -96,10 +96,9 @@ fn known_issue_late_answers_raise_the_caches_rate_of_messages() {
     assert!(late <= usual * 5 / 4, "{usual} messages became {late} while their answers were late");
 }
 
-/// Every write then waits for that longer lease, when the server next fails.
+/// Every write would wait for a longer lease, when the server next fails.
 #[test]
-#[should_panic(expected = "has lengthened its own lease")]
-fn known_issue_a_server_that_stalls_lengthens_its_own_lease() {
+fn a_server_that_stalls_does_not_lengthen_its_own_lease() {
     let mut world = settled(9, USUAL_COST);
     for _ in 0..5 {
         world.servers[0].host.paused_until = world.env.now + ms(50);
