@@ -16,7 +16,7 @@ use inforce_index::Parts;
 use inforce_protocol::{Head, LogPrefix, Position, Range, SMALL_RANGE_BYTES};
 use parking_lot::Mutex;
 
-use super::saved::{SAVED_BYTES, SavedRanges};
+use super::saved::SavedRanges;
 use super::{Feed, Recent};
 use crate::{Granting, Window};
 
@@ -31,8 +31,8 @@ enum Step {
     Applied(Head, Parts),
     /// The state has jumped to this head, by a snapshot, and these ranges lead up to it.
     Restored(Head, Window),
-    /// A snapshot is taken here, and is to be saved with the last ranges.
-    Pinned(SyncSender<(Position, Vec<Range>)>),
+    /// A snapshot is taken here, and is to be saved with so many bytes of the last ranges.
+    Pinned(usize, SyncSender<(Position, Vec<Range>)>),
 }
 
 /// The way into the feed.
@@ -85,7 +85,7 @@ impl Batcher {
     /// A snapshot is being taken at the end of `history`. The function saves the ranges before it.
     pub fn pin(&self, history: LogPrefix) -> impl FnOnce() + Send + use<> {
         let (found, last) = sync_channel(1);
-        self.send(Step::Pinned(found));
+        self.send(Step::Pinned(self.saved.wanted_bytes(), found));
         let saved = self.saved.clone();
         move || {
             let save = |(start, ranges)| saved.save(&history, start, ranges);
@@ -146,9 +146,9 @@ impl Cutter {
                     self.cut();
                 }
             }
-            Step::Pinned(found) => {
+            Step::Pinned(bytes, found) => {
                 self.cut();
-                _ = found.send(self.feed.recent.borrow().window.last(SAVED_BYTES));
+                _ = found.send(self.feed.recent.borrow().window.last(bytes));
             }
             Step::Restored(head, window) => {
                 self.uncut = None;
