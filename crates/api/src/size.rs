@@ -32,7 +32,7 @@ impl StateSize {
         Self { bytes: self.directory_bytes, reserved_bytes: 0, ..self }
     }
 
-    /// The size of the expiries, and their own ceiling. By default, that fits 31 million of them.
+    /// The size of the expiries, and their own ceiling. By default, that fits 62 million of them.
     pub fn of_expiries(self) -> Self {
         let ceiling_bytes = self.ceiling_bytes.saturating_add(self.ceiling_bytes / 2);
         Self { bytes: self.expiry_bytes, reserved_bytes: 0, ceiling_bytes, ..self }

@@ -7,6 +7,7 @@ use std::slice;
 
 use inforce_api::{Administration, Name, RightsChange, StateSize};
 use inforce_ledger::{Growth, Op, Request};
+use inforce_protocol::Version;
 use inforce_rights::Refusal;
 use inforce_scim::{Operation, Provisioned};
 use serde::{Deserialize, Serialize};
@@ -30,17 +31,23 @@ const SHARE_DIVISOR: u64 = 32;
 const RESERVE: Allowance = Allowance::daily(1_000_000);
 
 /// The size in bytes from which the state takes only what removes or protects.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Ceiling(u64);
 
 impl Default for Ceiling {
-    /// 60 million grants on resources that are named by UUID take two thirds of it.
+    /// That of a cluster which an earlier release began, and whose servers were sized for it.
     fn default() -> Self {
         Self(4_000_000_000)
     }
 }
 
 impl Ceiling {
+    /// 300 million grants and 3 million users of an identity provider take two thirds of it.
+    const OF_NEW_CLUSTER: Self = Self(8_000_000_000);
+
+    /// A cluster may take a few writes before its first leader has raised its version.
+    const NEW_UP_TO_BYTES: u64 = 100_000_000;
+
     fn scoped_room(self, size: u64) -> u64 {
         (self.0 - self.0 / UNSCOPED_DIVISOR).saturating_sub(size)
     }
@@ -68,6 +75,17 @@ impl State {
             ceiling_bytes: self.ceiling.0,
             directory_bytes: self.directory.size(),
             expiry_bytes: self.ledger.expiry_bytes(),
+        }
+    }
+
+    /// Gives a new cluster its ceiling, as its version is about to rise to `version`.
+    pub(super) fn choose_first_ceiling(&mut self, version: Version) {
+        if self.version < Version::THIRD
+            && version >= Version::FOURTH
+            && self.ceiling == Ceiling::default()
+            && self.ledger.size() <= Ceiling::NEW_UP_TO_BYTES
+        {
+            self.ceiling = Ceiling::OF_NEW_CLUSTER;
         }
     }
 

@@ -204,6 +204,7 @@ impl State {
         if Edition::at(version) > self.edition() {
             self.forget_jobs();
         }
+        self.choose_first_ceiling(version);
         self.version = self.version.max(version);
         self.latest.edition = self.edition();
     }

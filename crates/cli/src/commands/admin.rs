@@ -82,8 +82,8 @@ pub(crate) enum Command {
     },
     /// Set the size at which the state stops growing
     ///
-    /// At the ceiling, only removals, lock-outs, blocks and breaking the glass apply. It is 4,000 MB
-    /// until it is set, and `inforce status` shows how near it is.
+    /// At the ceiling, only removals, lock-outs, blocks and breaking the glass apply. A new cluster has
+    /// 8,000 MB, and `inforce status` shows how near it is.
     #[command(after_help = "Example:\n  inforce admin ceiling 1500 --cluster demo")]
     Ceiling {
         /// At most 75% of the shared memory of your smallest server.

@@ -485,3 +485,25 @@ fn the_defaults_fit_3_million_users_and_60_million_grants_of_which_half_expire()
     let size = node.state.size();
     assert!(!size.is_full() && !size.of_expiries().is_full(), "{size:?}");
 }
+
+/// The servers of any other were sized for the ceiling that it has.
+#[test]
+fn only_a_new_cluster_gets_a_ceiling_that_holds_300_million_grants() {
+    let ceiling = |from, set: Option<u64>, to: &[Version]| {
+        let mut state = State::empty_at(from).unwrap();
+        state.ceiling = set.map_or(state.ceiling, Ceiling);
+        for &version in to {
+            let position = state.ledger.position().next();
+            let at = At { position, unix_ms: 0, lead_ms: 0, edition: state.edition() };
+            let entry = Command::Upgrade(version).encode();
+            state.execute(at, &entry, None, &mut Consequences::default()).unwrap();
+            state.ledger.pass(position.next());
+        }
+        state.size().ceiling_bytes / 1_000_000
+    };
+    let (new, third, fourth) = (Version::default(), Version::THIRD, Version::FOURTH);
+    assert_eq!(ceiling(new, None, &[fourth]), 8_000);
+    assert_eq!(ceiling(new, Some(1_500_000_000), &[fourth]), 1_500);
+    assert_eq!(ceiling(new, None, &[third, fourth]), 4_000);
+    assert_eq!(ceiling(third, None, &[fourth]), 4_000);
+}
