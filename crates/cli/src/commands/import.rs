@@ -2,6 +2,8 @@
 
 mod bookmark;
 mod memberships;
+mod order;
+mod plain_rows;
 mod source;
 
 use std::cell::RefCell;
@@ -10,8 +12,9 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use futures_util::StreamExt;
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, stream};
+use futures_util::stream::FuturesOrdered;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use inforce_api::client::{self, Client};
 use inforce_api::{
@@ -22,6 +25,7 @@ use inforce_protocol::{Position, Token};
 use serde::Serialize;
 
 use self::bookmark::Bookmark;
+use self::order::Order;
 use self::source::Batch;
 pub(super) use self::source::{Source, context_bytes};
 use super::change::receipt::warnings;
@@ -112,25 +116,49 @@ pub(super) async fn send(
     let bar = progress_bar("importing {wide_bar} {human_pos}/{human_len} grants, {eta} left");
     bar.set_length(grants);
     bar.set_position(skipped);
-    // Unlike grants, changes depend on their order: a model before its tuples, and blocks first.
-    let in_flight = if source.has_changes { 1 } else { BATCHES_IN_FLIGHT };
-    let is_judged = source.has_changes && !source.is_export;
-    let in_parts = !source.has_changes && bookmark.has_parts;
-    let run = Run { client, reason, waive, is_judged, in_parts, bookmark: RefCell::new(bookmark) };
-    let mut batches = source.batches(skipped);
-    let mut replies = stream::poll_fn(|context| batches.poll_recv(context))
-        .map(async |batch| run.send(batch.context("the file changed during the import")?).await)
-        .buffered(in_flight);
-    while let Some(reply) = replies.next().await {
+    let has_changes = source.has_changes;
+    let is_judged = has_changes && !source.is_export;
+    let run =
+        Run { client, reason, waive, is_judged, has_changes, bookmark: RefCell::new(bookmark) };
+    let mut note = |reply: Result<(u64, Vec<ChangesReply>)>| {
         let mut bookmark = run.bookmark.borrow_mut();
-        let done = bookmark.grants_done;
-        let (end, replies) = reply.map_err(|error| stopped(error, done, grants))?;
+        let (end, replies) = reply.map_err(|error| stopped(error, bookmark.stop(), grants))?;
         bookmark.fell_short |=
             is_judged && replies.iter().any(|it| it.verdict != WriteVerdict::Verified);
         bookmark.advance(end);
         bar.set_position(end);
         for reply in replies {
-            last = std::cmp::max_by_key(last, reply.write, |reply| reply.position);
+            if reply.write.position >= last.position {
+                last = reply.write;
+            }
+        }
+        anyhow::Ok(())
+    };
+    let mut batches = source.batches(skipped);
+    let mut order = Order::default();
+    let mut in_flight = FuturesOrdered::new();
+    loop {
+        let batch = tokio::select! {
+            Some(reply) = in_flight.next() => {
+                note(reply)?;
+                continue;
+            }
+            batch = batches.recv(), if in_flight.len() < BATCHES_IN_FLIGHT => batch,
+        };
+        let alone = match batch {
+            Some(Ok(batch)) if order.is_free(client, &batch.changes).await => {
+                in_flight.push_back(run.send(batch, true));
+                continue;
+            }
+            alone => alone,
+        };
+        while let Some(reply) = in_flight.next().await {
+            note(reply)?;
+        }
+        match alone {
+            Some(Ok(batch)) => note(run.send(batch, false).await)?,
+            Some(Err(error)) => note(Err(error.context("the file changed during the import")))?,
+            None => break,
         }
     }
     let mut bookmark = run.bookmark.borrow_mut();
@@ -156,16 +184,18 @@ struct Run<'a> {
     waive: Option<Safeguard>,
     /// Changes that somebody wrote by hand get the safeguard and the verdict of `inforce apply`.
     is_judged: bool,
-    in_parts: bool,
+    has_changes: bool,
     bookmark: RefCell<Bookmark>,
 }
 
 impl Run<'_> {
-    /// Returns the batch's end and the replies to its requests, once it is in force.
-    async fn send(&self, batch: Batch) -> Result<(u64, Vec<ChangesReply>)> {
+    /// Returns the batch's end and the replies to its requests, once it is in force. One that
+    /// [is free](Order::is_free) goes in parts, unless it has been sent whole before.
+    async fn send(&self, batch: Batch, is_free: bool) -> Result<(u64, Vec<ChangesReply>)> {
         let end = batch.end;
-        let first_sent = self.bookmark.borrow_mut().begin(end);
-        let parts = if self.in_parts { batch.parts() } else { vec![batch] };
+        let (first_sent, is_parted) = self.bookmark.borrow_mut().begin(end, is_free);
+        let in_parts = if self.has_changes { is_parted } else { self.bookmark.borrow().has_parts };
+        let parts = if in_parts { batch.parts() } else { vec![batch] };
         let replies =
             try_join_all(parts.into_iter().map(|it| self.send_part(it, first_sent))).await?;
         Ok((end, replies.into_iter().flatten().collect()))

@@ -132,6 +132,44 @@ async fn a_batch_in_doubt_is_resent_only_while_the_nodes_know_its_key() {
     cluster.inforce("import in.jsonl --resume").run().await.ended(1, "over 1 hour ago");
 }
 
+/// 20,000 tuples of one `relation`, of which the last is refused, and then as many that give access.
+fn stopping_tuples(cluster: &Cluster, relation: &str) {
+    let tuple = |(nth, relation)| {
+        json!({"op": "write_tuple", "store": "h", "user": format!("user:{nth}"),
+               "relation": relation, "object": "patient:17"})
+    };
+    let relations = std::iter::repeat_n(relation, 19_999).chain(["unheard_of"]);
+    let tuples = relations.chain(["treats"; 20_000]).enumerate().map(tuple);
+    fs::write(cluster.dir().join("in.jsonl"), lines(tuples)).unwrap();
+}
+
+#[tokio::test]
+async fn no_tuple_overtakes_a_batch_of_blocks() {
+    let cluster = Cluster::start(0).await;
+    cluster.hospital(&["user:gus treats patient:1"]).await;
+    let before = cluster.export_store().await;
+    stopping_tuples(&cluster, "blocked");
+    cluster.inforce("import in.jsonl").run().await.ended(1, "the first 0 of 40000");
+    assert!(cluster.export_store().await == before);
+}
+
+#[tokio::test]
+async fn tuples_that_only_give_go_in_parts_which_a_resumed_import_does_not_apply_again() {
+    let cluster = Cluster::start(1).await;
+    cluster.hospital(&["user:gus treats patient:1"]).await;
+    stopping_tuples(&cluster, "treats");
+    cluster.inforce("import in.jsonl").run().await.ended(1, "the first 0 of 40000");
+    // The refusal may have overtaken the first part.
+    eventually("the first part is in force", async || {
+        cluster.inforce("import in.jsonl --resume").run().await.ended(1, "the first 0 of 40000");
+        cluster.reads("0", 17).await
+    })
+    .await;
+    cluster.run_all(&["revoke user:0 treats patient:17 --store h"]).await;
+    cluster.inforce("import in.jsonl --resume").run().await.ended(1, "the first 0 of 40000");
+    assert!(!cluster.reads("0", 17).await);
+}
+
 #[tokio::test]
 async fn an_import_hides_no_lockout_or_removal_that_falls_short() {
     let cluster = Cluster::start(0).await;

@@ -4,7 +4,7 @@
 //! noted there before it is sent. One whose reply never came is resent under the same idempotency
 //! key, and so applies once, but only while the nodes know that key: for an hour, and from its sender.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::PathBuf;
 use std::{env, fs, io};
@@ -35,6 +35,9 @@ pub(super) struct Bookmark {
     pub(super) has_parts: bool,
     /// When each batch that has had no reply was first sent, by the batch's end.
     in_doubt: BTreeMap<u64, Timestamp>,
+    /// Those of them that went in parts, in a file of changes. Release 0.3 sent all of those whole.
+    #[serde(default)]
+    parted: BTreeSet<u64>,
     /// Who sent those.
     sender: Name,
 }
@@ -62,6 +65,7 @@ impl Bookmark {
             fell_short: false,
             has_parts: true,
             in_doubt: BTreeMap::new(),
+            parted: BTreeSet::new(),
             sender,
         };
         bookmark.save();
@@ -88,17 +92,31 @@ impl Bookmark {
         )
     }
 
-    /// Notes that the batch which ends at `end` is about to be sent, and says when it first was.
-    pub(super) fn begin(&mut self, end: u64) -> Timestamp {
-        let first_sent = *self.in_doubt.entry(end).or_insert_with(Timestamp::now);
+    /// Notes that the batch which ends at `end` is about to be sent, and says when it first was, and
+    /// whether `in_parts`.
+    pub(super) fn begin(&mut self, end: u64, in_parts: bool) -> (Timestamp, bool) {
+        let first_sent = *self.in_doubt.entry(end).or_insert_with(|| {
+            self.parted.extend(in_parts.then_some(end));
+            Timestamp::now()
+        });
         self.save();
-        first_sent
+        (first_sent, self.parted.contains(&end))
     }
 
+    /// While other batches are in doubt anyway, this spares the sync, and the next batch saves it.
     pub(super) fn advance(&mut self, grants_done: u64) {
         self.grants_done = grants_done;
         self.in_doubt.remove(&grants_done);
+        self.parted.remove(&grants_done);
+        if self.in_doubt.is_empty() || self.fell_short {
+            self.save();
+        }
+    }
+
+    /// Saves it for the last time, and says how many grants are done.
+    pub(super) fn stop(&mut self) -> u64 {
         self.save();
+        self.grants_done
     }
 
     pub(super) fn discard(&mut self) {

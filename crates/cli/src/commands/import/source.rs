@@ -13,6 +13,7 @@ use inforce_ledger::{MAX_CONDITION_BYTES, Op, condition_bytes};
 use tokio::sync::mpsc;
 
 use super::memberships::Memberships;
+use super::plain_rows;
 use crate::json_file::{self, Line};
 
 /// The import notes its progress on disk once for each batch.
@@ -52,7 +53,7 @@ pub(super) struct Batch {
 }
 
 impl Batch {
-    /// Cuts a batch of grants, always in the same places.
+    /// Cuts a batch of grants or tuples, always in the same places.
     pub(super) fn parts(self) -> Vec<Self> {
         let mut end = self.end - self.changes.len() as u64;
         let mut parts: Vec<Self> = Vec::new();
@@ -64,9 +65,15 @@ impl Batch {
                 parts.push(Self { changes: Vec::with_capacity(PART_GRANTS), end });
                 bytes = 0;
             }
-            if let Change::Grant { subject, action, resource, .. } = &change {
-                bytes += subject.len() + action.len() + resource.len();
-            }
+            bytes += match &change {
+                Change::Grant { subject, action, resource, .. } => {
+                    subject.len() + action.len() + resource.len()
+                }
+                Change::WriteTuple { store, user, relation, object, .. } => {
+                    store.len() + user.len() + relation.len() + object.len()
+                }
+                _ => 0,
+            };
             end += 1;
             let part = parts.last_mut().expect("one has been begun");
             part.changes.push(change);
@@ -90,7 +97,12 @@ impl Source {
                 |it: &Result<Line>| it.as_ref().is_ok_and(|it| it.text == ExportQuery::BEGIN);
             is_export = lines.next_if(begins).is_some();
             check_changes(lines, is_export, &mut memberships)?
+        } else if let Some(grants) = plain_rows::count(decoded(&mut digesting)) {
+            grants
         } else {
+            (&file).rewind()?;
+            bar.reset();
+            digesting.1.reset();
             GrantsReader::new(decoded(&mut digesting))?.pass_over(u64::MAX)?
         };
         let digest = digesting.1.finalize();
