@@ -1,13 +1,17 @@
 //! A long list of counts. It lies in chunks, so neither growing it nor cloning it copies them all.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::{AtomicU32, fence};
 
 /// After a clone, the first change to a chunk copies it.
 const CHUNK: usize = 1_024;
 
 #[derive(Clone, Default)]
 pub(crate) struct Counts {
-    chunks: Vec<Arc<[u32; CHUNK]>>,
+    /// Only a chunk's sole owner changes it. The counts are atomic so that this takes no `Arc::make_mut`,
+    /// whose locked instruction made each cache miss wait for the last.
+    chunks: Vec<Arc<[AtomicU32; CHUNK]>>,
     len: usize,
 }
 
@@ -17,19 +21,29 @@ impl Counts {
     }
 
     pub(crate) fn get(&self, nth: usize) -> u32 {
-        self.chunks[nth / CHUNK][nth % CHUNK]
+        self.chunks[nth / CHUNK][nth % CHUNK].load(Relaxed)
     }
 
-    pub(crate) fn get_mut(&mut self, nth: usize) -> &mut u32 {
-        &mut Arc::make_mut(&mut self.chunks[nth / CHUNK])[nth % CHUNK]
+    /// Returns the new count.
+    #[inline]
+    pub(crate) fn update(&mut self, nth: usize, change: impl FnOnce(u32) -> u32) -> u32 {
+        let chunk = &mut self.chunks[nth / CHUNK];
+        if Arc::strong_count(chunk) > 1 {
+            unshare(chunk);
+        }
+        // A clone that has just been dropped has finished reading.
+        fence(Acquire);
+        let count = change(chunk[nth % CHUNK].load(Relaxed));
+        chunk[nth % CHUNK].store(count, Relaxed);
+        count
     }
 
     pub(crate) fn push(&mut self, count: u32) {
         if self.len.is_multiple_of(CHUNK) {
-            self.chunks.push(Arc::new([0; CHUNK]));
+            self.chunks.push(Arc::new([const { AtomicU32::new(0) }; CHUNK]));
         }
         self.len += 1;
-        *self.get_mut(self.len - 1) = count;
+        self.update(self.len - 1, |_| count);
     }
 
     /// Up to the last that is not zero, so that they are the same on every node.
@@ -37,4 +51,9 @@ impl Counts {
         let last = (0..self.len).rfind(|&nth| self.get(nth) > 0);
         (0..last.map_or(0, |last| last + 1)).map(|nth| self.get(nth))
     }
+}
+
+#[cold]
+fn unshare(chunk: &mut Arc<[AtomicU32; CHUNK]>) {
+    *chunk = Arc::new(chunk.each_ref().map(|count| AtomicU32::new(count.load(Relaxed))));
 }

@@ -105,7 +105,7 @@ impl Names {
             mentions.push(0);
             Id(mentions.len() as u32 - 1)
         });
-        *mentions.get_mut(id.0 as usize) = 1;
+        mentions.update(id.0 as usize, |_| 1);
         Id(*skipped + id.0)
     }
 
@@ -113,9 +113,7 @@ impl Names {
     pub(crate) fn mention(&mut self, space: Space, id: Id) -> bool {
         let Ids { mentions, total, .. } = self.ids(space);
         *total += 1;
-        let count = mentions.get_mut(id.0 as usize);
-        *count += 1;
-        *count == 1
+        mentions.update(id.0 as usize, |count| count + 1) == 1
     }
 
     /// How many times edges mention any name.
@@ -136,9 +134,7 @@ impl Names {
     pub(crate) fn release(&mut self, space: Space, id: Id) -> bool {
         let Ids { mentions, total, .. } = self.ids(space);
         *total -= 1;
-        let count = mentions.get_mut(id.0 as usize);
-        *count -= 1;
-        *count == 0
+        mentions.update(id.0 as usize, |count| count - 1) == 0
     }
 
     /// Lets another name have an id that nothing mentions.

@@ -44,10 +44,24 @@ pub(super) fn look_up<'a>(
 fn find_ids(view: View<'_>, is_preview: bool, lookups: &mut [Option<Lookup<'_>>]) {
     // A batch writes to a name that a stage has brought, although no reader sees that.
     let view = if is_preview { view } else { view.through(None) };
-    let ids = view.ids(lookups.iter().flatten().flat_map(|it| &it.ends).filter_map(End::name));
-    let ends = lookups.iter_mut().flatten().flat_map(|it| &mut it.ends);
-    for (end, id) in ends.filter(|end| end.name().is_some()).zip(ids) {
-        if let Some(id) = id {
+    // Changes in a row mostly share their action, and often their subject.
+    let mut previous = [None; 3];
+    let mut is_new = [false; 3 * STRIDE];
+    let ends = lookups.iter().flatten().flat_map(|it| &it.ends).enumerate();
+    let new_names = ends.filter_map(|(nth, end)| {
+        is_new[nth] = std::mem::replace(&mut previous[nth % 3], end.name()) != end.name();
+        end.name().filter(|_| is_new[nth])
+    });
+    let mut ids = view.ids(new_names).into_iter();
+    let mut found = [None; 3];
+    for (nth, end) in lookups.iter_mut().flatten().flat_map(|it| &mut it.ends).enumerate() {
+        if end.name().is_none() {
+            continue;
+        }
+        if is_new[nth] {
+            found[nth % 3] = ids.next().expect("each new name has been looked up");
+        }
+        if let Some(id) = found[nth % 3] {
             *end = End::Known(id);
         }
     }
