@@ -34,6 +34,10 @@ impl<'scope, T: Send + 'scope> Crew<'scope, T> {
         Self((0..size).map_while(|nth| start(nth).ok()).collect())
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(crate) fn join(self) -> impl Iterator<Item = T> {
         self.0.into_iter().map(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)))
     }

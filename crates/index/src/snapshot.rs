@@ -12,15 +12,17 @@
 //! Leaves are copied without being unpacked, so both directions run at about the speed of memory.
 //! Nothing in a snapshot depends on the addresses or the hash key of the region that it came from.
 
+mod encoders;
 mod frames;
 mod load;
 
 use std::io::Write;
+use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use inforce_protocol::ServerScope;
 
-use self::frames::FrameWriter;
+use self::frames::{FrameWriter, Put};
 pub(crate) use self::load::load;
 pub use self::load::no_room_for;
 use crate::edge::{IdLimits, Key};
@@ -54,19 +56,34 @@ impl Opening {
     }
 }
 
-pub(crate) fn write(state: State, id_limits: IdLimits, out: impl Write) -> Result<(), WriteError> {
+pub(crate) fn write(
+    state: State,
+    id_limits: IdLimits,
+    threads: usize,
+    out: impl Write,
+) -> Result<(), WriteError> {
     let mut frames = FrameWriter::start(out)?;
     frames.put(id_limits.map(u64::from))?;
     for space in Space::ALL {
-        for id in 0..id_limits[space as usize] {
-            state.heads(space)?.prefetch_record(state.region, Id(id + LOOKAHEAD as u32));
-            if let Some(record) = state.record(space, Id(id))? {
-                write_record(state, Id(id), record, &mut frames)?;
-            }
-        }
+        encoders::write_space(state, space, id_limits[space as usize], threads, &mut frames)?;
         frames.put([END_OF_SPACE])?;
     }
     Ok(frames.finish()?)
+}
+
+fn write_records(
+    state: State,
+    space: Space,
+    ids: Range<u32>,
+    frames: &mut impl Put,
+) -> Result<(), WriteError> {
+    for id in ids {
+        state.heads(space)?.prefetch_record(state.region, Id(id + LOOKAHEAD as u32));
+        if let Some(record) = state.record(space, Id(id))? {
+            write_record(state, Id(id), record, frames)?;
+        }
+    }
+    Ok(())
 }
 
 /// Writes as much of the state as is in `scope`.
@@ -123,7 +140,7 @@ fn write_record(
     state: State,
     id: Id,
     record: Record,
-    frames: &mut FrameWriter<impl Write>,
+    frames: &mut impl Put,
 ) -> Result<(), WriteError> {
     let mut roots = ArrayVec::<Node, { Relation::ALL.len() }>::new();
     let mut sets = record.sets();
@@ -147,7 +164,7 @@ fn write_record(
 }
 
 /// A snapshot has no branches, so a leaf takes their limit on its expiries with it.
-fn write_leaf(leaf: Leaf, frames: &mut FrameWriter<impl Write>) -> Result<(), WriteError> {
+fn write_leaf(leaf: Leaf, frames: &mut impl Put) -> Result<(), WriteError> {
     let Leaf { node, limit, following } = leaf;
     let more = following.map_or(0, |_| MORE_LEAVES);
     if limit != Expiry::ENDED {

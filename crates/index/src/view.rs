@@ -95,9 +95,14 @@ impl Pinned {
     ///
     /// Fails if the region is [freed](crate::Gate::close) meanwhile. What was written is then wrong.
     pub fn write_snapshot(&self, out: impl Write) -> Result<(), WriteError> {
+        self.write_snapshot_on(crate::crew::threads() / 2, out)
+    }
+
+    /// The same bytes, from so many `threads` at most, and not from half of the cores.
+    pub fn write_snapshot_on(&self, threads: usize, out: impl Write) -> Result<(), WriteError> {
         let written = State::at(&self.region, *self.position)
             .map_err(WriteError::from)
-            .and_then(|state| snapshot::write(state, self.id_limits, out));
+            .and_then(|state| snapshot::write(state, self.id_limits, threads, out));
         after_reading();
         let is_freed = self.region.header()?.horizon().get() > self.position.0;
         if is_freed { Err(WriteError::Freed) } else { written }

@@ -71,7 +71,8 @@ pub(super) fn encode(out: Loader, label: &Label, state: Pinned) -> io::Result<()
     for field in [&MAGIC[..], &(label.len() as u64).to_le_bytes(), &label] {
         out.write_all(field)?;
     }
-    state.write_snapshot(&mut out).map_err(io::Error::other)?;
+    // Nobody waits for it, and the cores are the application's.
+    state.write_snapshot_on(1, &mut out).map_err(io::Error::other)?;
     let checksum = out.checksum.digest();
     out.stream.write_all(&checksum.to_le_bytes())?;
     out.stream.finish(checksum)

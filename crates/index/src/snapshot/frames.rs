@@ -30,6 +30,30 @@ const ONE_WAY_FORMAT: u64 = 2;
 const FULL_WORDS: usize = 1 << 14;
 const MAX_WORDS: usize = 2 * FULL_WORDS;
 
+/// Where a snapshot's words go.
+pub(super) trait Put {
+    /// Adds a few words, all to the same frame.
+    fn put(&mut self, words: impl IntoIterator<Item = u64>) -> io::Result<()>;
+}
+
+/// Words that have yet to be put, and where a frame may end among them.
+#[derive(Default)]
+pub(super) struct Groups {
+    words: Vec<Bytes>,
+    ends: Vec<usize>,
+}
+
+impl Groups {
+    pub(super) fn push(&mut self, words: impl IntoIterator<Item = u64>) {
+        self.words.extend(words.into_iter().map(u64::to_le_bytes));
+        self.ends.push(self.words.len());
+    }
+
+    pub(super) fn words(&self) -> usize {
+        self.words.len()
+    }
+}
+
 pub(super) struct FrameWriter<W> {
     out: W,
     /// Starts with room for the count.
@@ -43,13 +67,21 @@ impl<W: Write> FrameWriter<W> {
         Ok(Self { out, frame: vec![Bytes::default()], checksum: 0 })
     }
 
-    /// Adds a few words, all to the same frame.
-    pub(super) fn put(&mut self, words: impl IntoIterator<Item = u64>) -> io::Result<()> {
-        if self.frame.len() > FULL_WORDS {
-            self.send()?;
+    /// The same as putting each of the `groups`.
+    pub(super) fn put_all(&mut self, Groups { words, ends }: &Groups) -> io::Result<()> {
+        let mut start = 0;
+        while start < words.len() {
+            self.send_if_full()?;
+            let last = ends.partition_point(|&end| end + self.frame.len() <= FULL_WORDS + start);
+            let end = ends.get(last).map_or(words.len(), |&end| end);
+            self.frame.extend_from_slice(&words[std::mem::replace(&mut start, end)..end]);
         }
-        self.frame.extend(words.into_iter().map(u64::to_le_bytes));
         Ok(())
+    }
+
+    #[inline]
+    fn send_if_full(&mut self) -> io::Result<()> {
+        if self.frame.len() > FULL_WORDS { self.send() } else { Ok(()) }
     }
 
     pub(super) fn finish(mut self) -> io::Result<()> {
@@ -64,6 +96,14 @@ impl<W: Write> FrameWriter<W> {
         self.frame.push(self.checksum.to_le_bytes());
         self.out.write_all(self.frame.as_flattened())?;
         self.frame.truncate(1);
+        Ok(())
+    }
+}
+
+impl<W: Write> Put for FrameWriter<W> {
+    fn put(&mut self, words: impl IntoIterator<Item = u64>) -> io::Result<()> {
+        self.send_if_full()?;
+        self.frame.extend(words.into_iter().map(u64::to_le_bytes));
         Ok(())
     }
 }

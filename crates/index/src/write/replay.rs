@@ -18,8 +18,10 @@ use crate::layout::names::Hint;
 use crate::region::Region;
 use crate::{Space, WriteError};
 
-/// Decoded, a stretch takes about 10 times as much memory.
-const STRETCH_BYTES: usize = 8 << 20;
+/// A stretch is this fraction of the region, within these bytes. Decoded and being sorted, it takes
+/// about 25 times as much memory.
+const STRETCH_DIVISOR: usize = 512;
+const STRETCH_BYTES: [usize; 2] = [512 << 10, 8 << 20];
 
 /// So many bytes of deltas repay starting a thread.
 const BYTES_PER_THREAD: usize = 16 << 10;
@@ -42,7 +44,9 @@ impl Store {
         let heap = SharedHeap::new(&mut self.heap);
         let mut arenas = Vec::from_iter((0..threads).map(|_| heap.arena()));
         while !encoded.is_empty() {
-            let gather = |nth| Share::gather(encoded, STRETCH_BYTES, nth, threads);
+            let [least, most] = STRETCH_BYTES;
+            let bytes = (heap.lock().words() * 8 / STRETCH_DIVISOR).clamp(least, most);
+            let gather = |nth| Share::gather(encoded, bytes, nth, threads);
             let shares: Option<Vec<_>> = on_all_cores(0..threads, gather).into_iter().collect();
             let shares = shares.ok_or(WriteError::BadDelta)?;
             for catalog in &mut self.catalogs {

@@ -142,3 +142,17 @@ fn damage_to_a_large_base_or_to_its_deltas_is_an_error() {
     let replayed = unread_copy(&base).replay(&encoded[..encoded.len() - 1], Position(2));
     assert!(matches!(replayed, Err(WriteError::BadDelta)), "{replayed:?}");
 }
+
+/// So old caches read it, and all nodes write the same.
+#[test]
+fn a_snapshot_from_several_threads_is_that_from_one_and_they_end_when_its_reader_does() {
+    let mut source = open_writer(None);
+    apply(&mut source, &churn(&mut SmallRng::seed_from_u64(3), IDS, IDS, 200_000));
+    let [alone, shared] = [1, 3].map(|threads| {
+        let mut bytes = Vec::new();
+        source.pin().write_snapshot_on(threads, &mut bytes).map(|()| bytes).unwrap()
+    });
+    assert!(alone == shared);
+    let cut_short = source.pin().write_snapshot_on(3, &mut vec![0; alone.len() / 8][..]);
+    assert!(matches!(cut_short, Err(WriteError::Io(_))), "{cut_short:?}");
+}
