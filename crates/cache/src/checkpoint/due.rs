@@ -1,10 +1,10 @@
 //! When deltas are appended, and when they make way for a new base.
 //!
-//! All of it goes by *weight*, which is about what the deltas take in a relay's window of the log. A new
-//! base is due once they weigh as much as the old one, so a state that grows is written about three
-//! times in all. But release 0.3 reads only the base, and an agent that goes back to it must find the
-//! rest in that window. So a large base is renewed while the window still reaches it, though not in
-//! the middle of an import, which would outrun it again and again.
+//! All of it goes by *weight*, which is about what the deltas take in a relay's window of the log. In an
+//! import, a new base is due once they weigh as much as the old one, so a state that grows is written
+//! about three times in all. Otherwise it is due much sooner, for two reasons. A byte of deltas takes
+//! longer to load than a byte of the base. And release 0.3 reads only the base, so an agent that goes
+//! back to it must find the rest in that window.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -17,6 +17,10 @@ const UNSAVED_WEIGHT: Range<u64> = 1 << 20..2 << 20;
 
 /// A small base is kept until the deltas weigh this much.
 const LEAST_WEIGHT: u64 = 4 << 20;
+
+/// Without a flood, they may weigh this part of the base, or so much if that is more.
+const CALM_ONE_IN: u64 = 16;
+const LEAST_CALM_WEIGHT: u64 = 8 << 20;
 
 /// A window holds 256 MiB. The rest is for the time that it takes to write a base.
 const WEIGHT_WITHIN_WINDOW: Range<u64> = 96 << 20..160 << 20;
@@ -74,8 +78,8 @@ impl Due {
     }
 
     fn base_at(&self, weight: u64, base_bytes: u64) -> bool {
-        weight >= base_bytes.max(LEAST_WEIGHT)
-            || weight >= self.weight_within_window && self.is_calm
+        let calm = (base_bytes / CALM_ONE_IN).clamp(LEAST_CALM_WEIGHT, self.weight_within_window);
+        weight >= base_bytes.max(LEAST_WEIGHT) || (self.is_calm && weight >= calm)
     }
 }
 

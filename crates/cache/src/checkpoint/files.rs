@@ -17,7 +17,7 @@ use super::impatient::ImpatientFile;
 use crate::state::State;
 
 /// Deltas are handed to the region about so many bytes at a time.
-const REPLAYED_AT_ONCE: usize = 32 << 20;
+const REPLAYED_AT_ONCE: usize = 16 << 20;
 
 #[derive(Clone)]
 pub(super) struct Files {

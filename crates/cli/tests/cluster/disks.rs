@@ -174,6 +174,46 @@ async fn a_power_cut_that_drops_every_unsynced_byte_spares_the_checkpoint_and_it
     assert_eq!(downloads(), before, "{log}");
 }
 
+#[tokio::test]
+async fn a_power_cut_spares_the_deltas_of_a_checkpoint_and_damage_to_them_costs_no_download() {
+    let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (1, 1)).await;
+    let server = cluster.server(0);
+    crate::storage::grow(&cluster, 12).await;
+    cluster.write([reader("ana").grant()]).await;
+    syncs::build(&cluster);
+    syncs::restart_watched(&cluster, &server, &server.data);
+    eventually("there is a base", async || server.data.join("checkpoint").exists()).await;
+    let revoked = cluster.write([reader("ana").revoke()]).await.position;
+    crate::storage::grow(&cluster, 6).await;
+    // One record at least is then whole and synced, since another has been begun.
+    let deltas = server.data.join("checkpoint-deltas");
+    let length = || deltas.metadata().map_or(0, |it| it.len());
+    eventually("deltas are appended", async || length() > 1_000_000).await;
+    crate::storage::grow(&cluster, 3).await;
+    eventually("more are", async || length() > 6_500_000).await;
+
+    let count = |words| fs::read_to_string(server.log()).unwrap().matches(words).count();
+    let downloads = count("downloaded");
+    for (nth, is_damaged) in [false, true].into_iter().enumerate() {
+        server.kill();
+        syncs::drop_unsynced(&server.data);
+        if is_damaged {
+            let mut bytes = fs::read(&deltas).unwrap();
+            bytes[100] ^= 1;
+            fs::write(&deltas, bytes).unwrap();
+        }
+        server.start().unwrap();
+        eventually("it has loaded", async || count("loaded the checkpoint") > nth).await;
+        let log = fs::read_to_string(server.log()).unwrap();
+        let (_, line) = log.rsplit_once("loaded the checkpoint").unwrap();
+        let digits = line.split(|it: char| !it.is_ascii_digit()).find(|it| !it.is_empty());
+        let loaded: u64 = digits.unwrap().parse().unwrap();
+        assert_eq!(loaded >= revoked.0, !is_damaged, "{revoked}: {log}");
+        assert_eq!(cluster.worker(0).check_waiting(&reader("ana")).await, Answer::Deny);
+    }
+    assert_eq!(count("downloaded"), downloads);
+}
+
 /// After a power cut the nodes are ready one by one, and a write must not wait for the last.
 #[tokio::test]
 async fn a_node_that_is_still_starting_soon_sends_a_write_elsewhere() {

@@ -42,7 +42,7 @@ impl Files {
 }
 
 /// Adds names of so many `megabytes`, which compress little. Each megabyte is one request.
-async fn grow(cluster: &Cluster, megabytes: usize) {
+pub(crate) async fn grow(cluster: &Cluster, megabytes: usize) {
     for _ in 0..megabytes {
         let grant = |_| reader(Alphanumeric.sample_string(&mut rand::rng(), NAME_BYTES)).grant();
         cluster.write((0..1_000_000 / NAME_BYTES).map(grant)).await;
