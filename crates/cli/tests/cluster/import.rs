@@ -377,8 +377,9 @@ pub(crate) async fn restored_after(writes: u64) -> String {
 async fn an_import_does_not_go_on_in_a_history_that_may_lack_its_start() {
     let state = tempfile::tempdir().unwrap();
     let grants = lines((0..20_001).map(|it| json!(reader(it).grant())));
-    // An empty write comes before the two batches.
-    for (writes, code, words) in [(2, 1, "has begun a new history"), (3, 0, "in force")] {
+    // An empty write comes before the 21 parts.
+    let anew = "has begun a new history";
+    for (writes, code, words) in [(2, 1, anew), (21, 1, anew), (22, 0, "in force")] {
         let import = inforce(&format!("import - --url {}", restored_after(writes).await));
         let import = import.env("INFORCE_TOKEN", "t").env("XDG_STATE_HOME", state.path());
         import.feed(&grants).await.ended(code, words);
