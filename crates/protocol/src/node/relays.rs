@@ -152,8 +152,9 @@ impl Relays {
             Vec::from_iter(self.summaries(now).map(|(_, it)| (it.usual_lease, it.servers)));
         let mut beats =
             Vec::from_iter(self.summaries(now).map(|(_, it)| (it.needed_beat, it.servers)));
+        let serving = beats.iter().filter(|&&(_, servers)| servers > 0).count() as u32;
         Fleet {
-            beat: beat::agreed(weighted_median(&mut beats).unwrap_or_default()),
+            beat: beat::agreed(weighted_median(&mut beats).unwrap_or_default(), serving),
             caches: self.summaries(now).fold(0, |sum, (_, it)| sum.saturating_add(it.caches)),
             usual_lease: weighted_median(&mut asked).unwrap_or_default(),
         }

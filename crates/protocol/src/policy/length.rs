@@ -31,6 +31,9 @@ const TIMES_QUEUEING: u32 = 4;
 const CROWDED_ROUND: Duration = Duration::from_millis(20);
 const ROUNDS_OF_A_STALL: u32 = 3;
 
+/// So up to 100 relays ask a node no more than 4,000 times a second.
+const RENEWAL_FOR_EACH_RELAY: Duration = Duration::from_micros(250);
+
 /// The lowest or the highest of the values in the last one or two spells that had any.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Recent {
@@ -103,17 +106,18 @@ pub(super) fn needed_by_cache(least: Duration, slack: Duration) -> Duration {
     least.saturating_add(HEARTBEAT / 2 + slack).min(MAX_CACHE_LEASE)
 }
 
-/// How often a relay that trusts its clock renews a lease of this `length`.
-pub(crate) fn relay_renews_every(length: Duration) -> Duration {
-    (length / 6).clamp(HEARTBEAT, SHORTEST_LEASE)
+/// How often a relay that trusts its clock renews, as one of about so many `relays`. A long lease gains
+/// little from frequent renewals, and each costs every node two packets.
+pub(crate) fn relay_renews_every(longest: Duration, distance: Duration, relays: u32) -> Duration {
+    let for_length = (longest + 2 * distance) / 5;
+    for_length.max(RENEWAL_FOR_EACH_RELAY * relays).clamp(HEARTBEAT, SHORTEST_LEASE)
 }
 
 /// What such a relay asks for, so as to grant the `longest` that its caches get until its next renewal has
 /// come. If that is late it grants less, so its caches' slack is its own too. A long line needs more, for a
 /// packet that is lost and sent again.
-pub(crate) fn asked_by_relay(longest: Duration, distance: Duration) -> Duration {
-    let needed = longest + 2 * distance + distance.min(SHORTEST_LEASE);
-    with_usable(needed + relay_renews_every(with_usable(needed + SHORTEST_LEASE))).min(MAX_LEASE)
+pub(crate) fn asked_by_relay(longest: Duration, distance: Duration, every: Duration) -> Duration {
+    with_usable(longest + every + 2 * distance + distance.min(SHORTEST_LEASE)).min(MAX_LEASE)
 }
 
 /// What one of a relay's threads goes by when it gives a cache's lease its length.

@@ -127,6 +127,41 @@ fn a_nodes_work_does_not_grow_with_the_caches_behind_its_relays() {
     assert!(many <= few * 11 / 10, "{few} messages became {many}");
 }
 
+/// Caches that each have a machine, in so many `sites` of two relays.
+fn apart(sites: usize, caches: usize) -> World {
+    let mut world = World::new(3);
+    for _ in 0..sites {
+        let site = world.add_site(2, ms(0));
+        world.add_caches(caches / sites, &site);
+    }
+    world.relays.iter_mut().for_each(|relay| relay.upstream.set_neighbours(Some(1)));
+    world.settle_for(ms(800));
+    world
+}
+
+#[test]
+fn a_large_fleet_has_a_short_beat_unless_its_caches_share_machines() {
+    let mut world = apart(6, 1_200);
+    let wait = world.keep_writing(ms(2), ms(200));
+    assert!(wait <= ms(6), "{wait:?}");
+    world.relays.iter_mut().for_each(|relay| relay.upstream.set_neighbours(Some(200)));
+    world.run(ms(500));
+    let before = messages_to_caches(&world);
+    world.keep_writing(ms(2), ms(280));
+    // A range and a grant in each of about 20 turns.
+    assert!(messages_to_caches(&world) - before <= 2 * 1_200 * 23);
+}
+
+/// That is a report in each 14 ms, a renewal in each 25 and a few summaries.
+#[test]
+fn each_of_a_hundred_relays_sends_a_node_under_130_messages_a_second() {
+    let mut world = apart(50, 600);
+    let before = world.received[&At::Node(0)];
+    world.keep_writing(ms(2), ms(300));
+    let each = (world.received[&At::Node(0)] - before) / 30;
+    assert!(each < 130, "{each}");
+}
+
 /// Writes begin just as the lines of all three relays come to take this `cost` over each message, so no
 /// move can help.
 fn overload_every_relay(cost: Duration) {

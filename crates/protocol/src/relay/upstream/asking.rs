@@ -154,7 +154,9 @@ impl Upstream {
             Duration::ZERO => Duration::ZERO,
             // P2: a relay that could not use its last leases would only delay writes with more.
             _ if !self.news.readiness.grants_anything() => Duration::ZERO,
-            longest if self.settings.trusts_clock => asked_by_relay(longest, self.news.round_trip),
+            longest if self.settings.trusts_clock => {
+                asked_by_relay(longest, self.news.round_trip, self.renews_every())
+            }
             // A grantor may cut a sixteenth off a lease.
             longest => longest + longest / 8,
         };
@@ -174,6 +176,13 @@ impl Upstream {
         } else {
             longest
         }
+    }
+
+    /// It takes the other relays to have as many caches as itself.
+    fn renews_every(&self) -> Duration {
+        let caches: u32 = self.slots.iter().map(|slot| slot.digest.caches).sum();
+        let relays = self.news.fleet.caches / caches.max(1);
+        relay_renews_every(self.longest_needed(), self.news.round_trip, relays)
     }
 
     /// How much must be left of `backing`, for it to grant leases of their full length.
@@ -197,7 +206,7 @@ impl Upstream {
         {
             overlap.max(GATHER)
         } else if is_renewing {
-            relay_renews_every(length)
+            self.renews_every()
         } else {
             return Some(began + RELAY_PROBES_EVERY);
         };
