@@ -2,7 +2,9 @@
 
 use axum::extract::State;
 use inforce_api::{Problem, ProblemKind};
+use inforce_cache::Reach;
 use inforce_http::{Failures, Scrape};
+use inforce_protocol::RelayId;
 
 use crate::ProbeReport;
 use crate::api::Shared;
@@ -54,7 +56,9 @@ pub(crate) async fn scrape(State(api): Shared) -> Scrape {
     let help = "1 for the clock that checks go by. With none, each waits for a round trip: see \
                 docs/virtual-machines.md";
     scrape.gauges("clock", help, "trusted", [(progress.clock.as_str(), 1)]);
-    scrape.counter("round_trips", "Round trips that checks waited for", progress.round_trips);
+    add_proofs(&mut scrape, api.cache.proofs(), &progress.reach);
+    let help = "Round trips that it made for checks which had no proof of their own";
+    scrape.counter("round_trips", help, progress.round_trips);
     scrape.seconds("round_trip_seconds", "How long the last one took", progress.last_round_trip);
     scrape.certificate(&api.credentials.certificate());
     scrape.counter("snapshots", "Snapshots downloaded", progress.snapshots);
@@ -78,4 +82,21 @@ pub(crate) async fn scrape(State(api): Shared) -> Scrape {
         );
     }
     scrape
+}
+
+fn add_proofs(scrape: &mut Scrape, proofs: u64, reach: &[(RelayId, Reach)]) {
+    scrape.counter(
+        "proofs",
+        "Proofs by datagram for checks over HTTP, since the last load",
+        proofs,
+    );
+    let state = |reach: &Reach| match reach {
+        Reach::NoPass => "no_pass",
+        Reach::Silent => "silent",
+        Reach::Answers { .. } => "answers",
+    };
+    let count = |name| (name, reach.iter().filter(|(_, it)| state(it) == name).count() as u64);
+    let help =
+        "Relays and nodes that workers would ask. One that is silent has its UDP port blocked";
+    scrape.gauges("datagram_peers", help, "state", ["answers", "no_pass", "silent"].map(count));
 }

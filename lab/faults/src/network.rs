@@ -64,6 +64,11 @@ impl Network {
         self.paths.lock().iter().for_each(|path| path.proxy.block(purposes));
     }
 
+    /// The same, but only for the links of `member`.
+    pub fn block_around(&self, member: &str, purposes: &[Purpose]) {
+        self.each_of(member, |proxy| proxy.block(purposes));
+    }
+
     /// Sets what becomes of datagrams everywhere, on later routes too. Healing leaves that as it is.
     pub fn set_datagrams(&self, datagrams: Datagrams) {
         *self.datagrams.lock() = datagrams;
@@ -113,9 +118,13 @@ impl Network {
 
     /// Breaks every open connection of `member`.
     pub fn reset(&self, member: &str) {
+        self.each_of(member, Proxy::reset);
+    }
+
+    fn each_of(&self, member: &str, act: impl Fn(&Proxy)) {
         let paths = self.paths.lock();
         let touches = |path: &&Path| path.dialer == member || path.listener == member;
         assert!(paths.iter().any(|path| touches(&path)), "no link of {member} is proxied");
-        paths.iter().filter(touches).for_each(|path| path.proxy.reset());
+        paths.iter().filter(touches).for_each(|path| act(&path.proxy));
     }
 }

@@ -21,6 +21,9 @@ use crate::tally::{Count, Tally};
 /// Nothing arrives in no time, or a run could go on for ever without its clock moving.
 const LEAST_LATENCY: Duration = Duration::from_micros(50);
 
+/// Even in calm weather, each mishap befalls this share of the datagrams.
+const DATAGRAM_MISHAPS: f64 = 0.05;
+
 /// The world, less the nodes and servers.
 pub(crate) struct Env {
     pub(crate) now: Time,
@@ -139,6 +142,28 @@ impl Env {
             long,
             Event::Server(to, message),
         );
+    }
+
+    /// Unlike a link's messages, datagrams keep no order, and their fate says nothing of the link's.
+    pub(crate) fn send_datagram(&mut self, from: Party, to: Party, datagram: Event) {
+        let latency = self.latency();
+        let arrival = self.network.wire(from, to, Lane::Control).fly(self.now, latency);
+        let mut strikes = |usual: f64| self.dice.chance(usual.max(DATAGRAM_MISHAPS));
+        let Weather { loss, duplication, straggling, .. } = self.weather;
+        let [is_lost, is_repeated, is_late] = [loss, duplication, straggling].map(&mut strikes);
+        let Some(mut arrival) = arrival.filter(|_| !is_lost) else {
+            return self.tally.count(Count::DatagramsLost);
+        };
+        if is_repeated {
+            self.tally.count(Count::DatagramsRepeated);
+            let again = arrival + self.outage();
+            self.agenda.add(again, datagram.clone());
+        }
+        if is_late {
+            self.tally.count(Count::DatagramsHeldBack);
+            arrival += self.outage();
+        }
+        self.agenda.add(arrival, datagram);
     }
 
     fn send(&mut self, from: Party, to: Party, lane: Lane, delay: Duration, message: Event) {

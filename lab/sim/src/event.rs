@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use inforce_protocol::policy::Probe;
+use inforce_protocol::proof::Reply;
 use inforce_protocol::witness::Reading;
 use inforce_protocol::{
     self as protocol, AgentId, Grant, Incarnation, NodeGrant, Origin, Position, Range,
@@ -22,6 +23,10 @@ pub(crate) enum Event {
     Server(ServerId, ToServer),
     /// A server's worker takes the next step of a check.
     Worker(ServerId),
+    /// That worker's datagram arrives, with its nonce (Q6).
+    Ask(RelayAt, ServerId, u64),
+    /// So does the reply.
+    Reply(ServerId, RelayAt, Reply),
     /// Consensus commits this.
     Commit(HistoryId, Proposal),
     /// The administrator makes a change.

@@ -68,6 +68,12 @@ impl Wire {
         now < self.cut_until
     }
 
+    /// When a datagram that is sent now arrives, if it does. It waits for no other.
+    pub(crate) fn fly(&self, now: Time, latency: Time) -> Option<Time> {
+        let is_dropped = self.is_cut(now) && matches!(self.cut, Cut::Drops);
+        (!is_dropped).then(|| now.max(self.cut_until) + latency + self.distance + self.delay)
+    }
+
     /// When a message that is sent now arrives, behind those before it, if it does.
     pub(crate) fn carry(&mut self, now: Time, latency: Time) -> Option<Time> {
         if self.is_cut(now) && matches!(self.cut, Cut::Drops) {

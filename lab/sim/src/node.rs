@@ -6,6 +6,7 @@ mod process;
 pub(crate) use disk::{Disk, Shown};
 use inforce_protocol::Position;
 use inforce_protocol::node::Grantor;
+use inforce_protocol::proof::{Statement, Weight};
 use process::Process;
 
 use crate::clock::{Clock, Time};
@@ -58,6 +59,11 @@ impl<M: Model> Node<M> {
     /// Whether it has ended the silence that follows a start (N4).
     pub(crate) fn is_vouching(&self, now: Time) -> bool {
         self.process.as_ref().is_some_and(|process| process.is_vouching(now))
+    }
+
+    /// What it tells a worker. No node here is reverted, so none needs its peers' floors (Q6b).
+    pub(crate) fn statement(&self, now: Time) -> Option<Statement> {
+        self.process.as_ref()?.basis()?.state(self.clock.read(now), Weight::Vote)
     }
 
     /// Whether its state names `peer` as a member.

@@ -5,6 +5,7 @@ mod process;
 
 use std::time::Duration;
 
+use inforce_protocol::proof::{Statement, Weight};
 use inforce_protocol::relay::Clocks;
 use inforce_protocol::witness::Reading;
 use process::Process;
@@ -90,6 +91,11 @@ impl Relay {
     /// The history that it follows, or did last.
     pub(crate) fn followed(&self) -> Option<HistoryId> {
         self.process.as_ref()?.followed
+    }
+
+    /// What it tells a worker, for a whole majority.
+    pub(crate) fn statement(&self, now: Time) -> Option<Statement> {
+        self.process.as_ref()?.upstream.basis()?.state(self.machine.boot.read(now), Weight::Whole)
     }
 
     pub(crate) fn dials(&self, node: NodeId) -> bool {

@@ -3,6 +3,7 @@
 mod holds;
 mod hypervisor;
 mod process;
+mod proofs;
 mod region;
 mod rounds;
 mod witnesses;
@@ -16,6 +17,7 @@ use hypervisor::Hypervisor;
 pub(crate) use hypervisor::Image;
 use inforce_index::machine::HostAnchor;
 use inforce_protocol::cache::Replica;
+use inforce_protocol::proof::Reply;
 use inforce_protocol::{ClockTrust, FoundingRecord, Foundings, LeaseLength, Moment, SignedRecord};
 use process::{Ending, Process};
 use region::Region;
@@ -170,6 +172,10 @@ impl<M: Model> Server<M> {
     /// When the check began that its worker is waiting with, if any.
     pub(crate) fn waiting_since(&self) -> Option<Time> {
         self.worker.waiting_since()
+    }
+
+    pub(crate) fn hear_reply(&mut self, from: RelayAt, reply: Reply) {
+        self.worker.hear(from, reply);
     }
 
     pub(crate) fn run_worker(&mut self, env: &mut Env) -> Verdict {

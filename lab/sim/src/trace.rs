@@ -38,6 +38,11 @@ impl Display for Event {
             Self::Relay(relay, event) => write!(f, "{relay} {event}"),
             Self::Server(server, event) => write!(f, "{server} {event}"),
             Self::Worker(server) => write!(f, "{server}'s worker runs"),
+            Self::Ask(relay, server, nonce) => write!(f, "{relay} <- {server}: proof {nonce:x}?"),
+            Self::Reply(server, relay, it) => {
+                let floor = it.statement.map(|it| (it.weight, it.floor.position));
+                write!(f, "{server} <- {relay}: proof {:x} has {floor:?}", it.nonce)
+            }
             Self::Write => write!(f, "log: a write"),
             Self::Contacts => write!(f, "the judge looks at the links"),
             Self::Commit(history, proposal) => write!(f, "{history}: {proposal}"),

@@ -13,6 +13,7 @@ mod witnesses;
 
 use std::time::Duration;
 
+use inforce_protocol::proof::{Reading, Reply};
 use inforce_protocol::{DEFAULT_LONGEST_LEASE, MAX_LEASE, Position};
 use strum::VariantArray;
 
@@ -272,15 +273,32 @@ impl<M: Model> World<M> {
     fn paused_until(&self, event: &Event) -> Option<Time> {
         let host = |server: &ServerId| &self.servers[server.0].host;
         match event {
-            Event::Node(node, _) | Event::Relay(RelayAt::Node(node), _) => {
-                Some(self.nodes[node.0].paused_until)
-            }
-            Event::Relay(relay, _) => Some(self.relay(*relay).paused_until),
-            Event::Server(it, ToServer::Timer(_, CacheTimer::Publish)) | Event::Worker(it) => {
-                Some(host(it).frozen_until())
-            }
+            Event::Node(node, _)
+            | Event::Relay(RelayAt::Node(node), _)
+            | Event::Ask(RelayAt::Node(node), ..) => Some(self.nodes[node.0].paused_until),
+            Event::Relay(relay, _) | Event::Ask(relay, ..) => Some(self.relay(*relay).paused_until),
+            Event::Server(it, ToServer::Timer(_, CacheTimer::Publish))
+            | Event::Worker(it)
+            | Event::Reply(it, ..) => Some(host(it).frozen_until()),
             Event::Server(it, _) => Some(host(it).paused_until.max(host(it).frozen_until())),
             Event::Commit(..) | Event::Write | Event::Contacts => None,
+        }
+    }
+
+    /// Q6: a relay speaks for a majority if it can, and otherwise its node speaks for itself.
+    fn answer_worker(&mut self, at: RelayAt, server: ServerId, nonce: u64) {
+        let now = self.env.now;
+        let statement = self.relay(at).statement(now).or_else(|| match at {
+            RelayAt::Node(node) => self.nodes[node.0].statement(now),
+            RelayAt::Station(_) => None,
+        });
+        if statement.is_some() {
+            let reply = Reply { nonce, reading: Reading::default(), statement };
+            self.env.send_datagram(
+                at.party(),
+                Party::Server(server),
+                Event::Reply(server, at, reply),
+            );
         }
     }
 
@@ -302,6 +320,8 @@ impl<M: Model> World<M> {
             }
             Event::Server(server, event) => self.servers[server.0].handle(&mut self.env, event)?,
             Event::Worker(server) => self.servers[server.0].run_worker(&mut self.env)?,
+            Event::Ask(relay, server, nonce) => self.answer_worker(relay, server, nonce),
+            Event::Reply(server, from, reply) => self.servers[server.0].hear_reply(from, reply),
             Event::Commit(history, proposal) => self.commit(history, proposal),
             Event::Contacts => self.follow_contacts(),
             Event::Write => self.keep_writing(),

@@ -31,10 +31,15 @@ async fn get(url: &str, path: &str) -> (u16, String) {
     (response.status().as_u16(), response.text().await.unwrap())
 }
 
+/// Those of the agent's own checks, whether by datagram or by a round.
 async fn round_trips(url: &str) -> u64 {
     let (_, metrics) = get(url, "/metrics").await;
-    let count = metrics.lines().find_map(|it| it.strip_prefix("inforce_agent_round_trips_total "));
-    count.unwrap().parse().unwrap()
+    let count = |name| metrics.lines().find_map(|it| it.strip_prefix(name)).unwrap().parse::<u64>();
+    ["inforce_agent_proofs_total ", "inforce_agent_round_trips_total "]
+        .map(count)
+        .into_iter()
+        .map(Result::unwrap)
+        .sum()
 }
 
 #[tokio::test]
@@ -67,21 +72,6 @@ async fn a_lease_from_before_a_check_does_not_answer_it() {
     assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
     cluster.nodes()[..2].iter().for_each(|node| node.kill());
     assert_eq!(worker.check(&reader("ana")).await, Refused);
-}
-
-#[tokio::test]
-async fn a_check_without_a_clock_needs_no_agent_to_make_the_round_trip() {
-    let cluster = Cluster::start_with(|config| {
-        config.servers = 1;
-        config.clock = Some(ClockSetting::None);
-        config.server.lease = Some(inforce_protocol::LeaseLength::MAX);
-    })
-    .await;
-    let mut worker = cluster.worker(0);
-    cluster.write([reader("ana").grant()]).await;
-    assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
-    cluster.server(0).freeze();
-    assert_eq!(worker.check(&reader("ana")).await, Allow, "the check needed its agent");
 }
 
 /// Its leases are over before they arrive.
@@ -165,7 +155,9 @@ async fn status_doctor_and_the_metrics_say_which_clock_applies_and_how_to_get_a_
     }
 
     assert!(get(&url, "/metrics").await.1.contains("inforce_agent_clock{trusted=\"none\"} 1"));
-    assert!(round_trips(&url).await > 0);
+    let before = round_trips(&url).await;
+    inforce(&format!("check ana read ward/4 --fallback {url}")).run().await.ended(1, "deny");
+    assert!(round_trips(&url).await > before);
     let metrics = async || cluster.http(0, Method::GET, "/metrics").send().await?.text().await;
     let counted = "inforce_caches_by_clock{trusted=\"none\"} 1";
     eventually("the node counts it", async || metrics().await.unwrap().contains(counted)).await;

@@ -48,6 +48,7 @@ mod outside;
 mod pauses;
 mod poison;
 mod ports;
+mod proofs;
 mod reads;
 mod receipts;
 mod relations;

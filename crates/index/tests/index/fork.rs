@@ -11,13 +11,13 @@ use inforce_protocol::{Moment, Position};
 use crate::{ANA_READS_CHART, FOREVER, ana_reads_chart, apply, check, open_writer};
 
 /// A child that was forked at once, and runs its test only when it is told to.
-struct Child {
+pub(crate) struct Child {
     pid: libc::pid_t,
     go: std::io::PipeWriter,
 }
 
 impl Child {
-    fn fork(test: impl FnOnce()) -> Self {
+    pub(crate) fn fork(test: impl FnOnce()) -> Self {
         let (mut wait, go) = pipe().unwrap();
         // SAFETY: the child takes no lock but the allocator's, which the C library resets.
         let pid = unsafe { libc::fork() };
@@ -32,7 +32,7 @@ impl Child {
         Self { pid, go }
     }
 
-    fn run(mut self) {
+    pub(crate) fn run(mut self) {
         self.go.write_all(&[0]).unwrap();
         let mut status = -1;
         // SAFETY: `status` is a valid place for the result.

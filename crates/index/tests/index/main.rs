@@ -8,6 +8,7 @@ mod history;
 mod lifecycle;
 mod memory;
 mod model;
+mod proofs;
 mod reference;
 mod scopes;
 mod starts;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use inforce_protocol::node::{Collector, Grantor, SURVEY_EVERY};
 use inforce_protocol::policy::{DelayMeter, Probe};
+use inforce_protocol::proof::Basis;
 use inforce_protocol::{
     self as protocol, MAX_LEASE, Moment, NodeGrant, Position, SMALL_RANGE_BYTES, ToFeeder, Vouch,
 };
@@ -120,6 +121,10 @@ impl<L: Ledger> Process<L> {
 
     fn log<'a>(&self, env: &'a Env) -> &'a Log {
         &env.logs[self.applied.history.0]
+    }
+
+    pub(super) fn basis(&self) -> Option<Basis> {
+        self.grantor.basis()
     }
 
     pub(super) fn in_force(&self) -> Position {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use inforce_protocol::cache::{Effect, Reload, Replica, Settings};
-use inforce_protocol::{Incarnation, Moment, Position, SignedRecord};
+use inforce_protocol::{ClockTrust, Incarnation, Moment, Position, SignedRecord};
 
 use super::Host;
 use super::holds::Holds;
@@ -263,6 +263,9 @@ impl<I: Index> Process<I> {
     /// Carries out effects until it is done or paused.
     fn work(&mut self, env: &mut Env, host: &mut Host) -> Result<Option<Ending>, Violation> {
         loop {
+            if host.trust != ClockTrust::Steady {
+                self.region.table.borrow_mut().publish(host, self.replica.provable());
+            }
             let Some(effect) = self.replica.next_effect() else {
                 if host.has_witnesses {
                     self.region.warrant.set(self.replica.warrant());

@@ -7,6 +7,7 @@ use inforce_index::machine::HostAnchor;
 use inforce_protocol::witness::Warrant;
 use inforce_protocol::{Incarnation, Moment};
 
+use super::proofs::Table;
 use crate::env::Env;
 use crate::judge::Knowledge;
 use crate::log::Entry;
@@ -21,6 +22,8 @@ pub(super) struct Region {
     /// C10: the newest round, and the newest that is confirmed.
     pub(super) round: Cell<u64>,
     pub(super) confirmed: Cell<u64>,
+    /// Q6d.
+    pub(super) table: RefCell<Table>,
     /// C11.
     pub(super) anchor: Cell<Option<HostAnchor>>,
     /// Q2.
@@ -37,6 +40,7 @@ impl Region {
             deadline: Cell::new(Moment::ZERO),
             round: Cell::default(),
             confirmed: Cell::default(),
+            table: RefCell::default(),
             anchor: Cell::default(),
             warrant: Cell::default(),
             knows: Cell::new(knows),
@@ -54,6 +58,7 @@ impl Region {
         self.deadline.set(copy.deadline());
         self.round.set(copy.round.get());
         self.confirmed.set(copy.confirmed.get());
+        self.table.replace(copy.table.borrow().clone());
         self.anchor.set(copy.anchor.get());
         self.warrant.set(copy.warrant.get());
         self.knows.set(copy.knows.get());

@@ -4,15 +4,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use inforce_index::machine::HostAnchor;
+use inforce_protocol::proof::Reply;
 use inforce_protocol::{ClockTrust, GRACE_PERIOD, Moment};
 
 use super::Host;
+use super::proofs::Asking;
 use super::region::Region;
 use crate::clock::{Time, ms};
 use crate::env::Env;
 use crate::event::{CacheTimer, Event};
-use crate::judge::{self, Verdict};
+use crate::judge::{self, Verdict, Violation};
 use crate::log::Entry;
+use crate::party::RelayAt;
 use crate::tally::Count;
 
 const LONGEST_GAP: Duration = ms(200);
@@ -44,11 +47,19 @@ pub(super) struct Check {
     at: Moment,
     /// By a clock that cannot have stopped, if there is one.
     at_the_latest: Option<Moment>,
+    asking: Option<Asking>,
 }
 
 impl Worker {
     pub(super) fn waiting_since(&self) -> Option<Time> {
         if let Self::Waiting(check) = self { Some(check.began) } else { None }
+    }
+
+    /// A datagram waits in the socket until the check looks.
+    pub(super) fn hear(&mut self, from: RelayAt, reply: Reply) {
+        if let Self::Waiting(check) | Self::ReadDeadline(check, _) = self {
+            check.asking.iter_mut().for_each(|asking| asking.hear(from, reply));
+        }
     }
 
     /// Goes on until the check ends or the worker is paused.
@@ -71,7 +82,7 @@ impl Worker {
     }
 
     /// The clock is read as early as K1 allows, which gives a pause the most room to do harm.
-    fn step(self, env: &mut Env, host: &Host) -> Result<Self, crate::Violation> {
+    fn step(self, env: &mut Env, host: &Host) -> Result<Self, Violation> {
         let at = host.clock.read(env.now);
         Ok(match self {
             Self::Idle => host.regions.last().map_or(Self::Idle, |region| {
@@ -83,6 +94,7 @@ impl Worker {
                     round: region.round.get(),
                     at: Moment::ZERO,
                     at_the_latest: None,
+                    asking: None,
                 })
             }),
             Self::Began(check) => {
@@ -105,8 +117,10 @@ impl Worker {
                 let deadline = check.region.deadline();
                 Self::ReadDeadline(check, deadline)
             }
-            Self::ReadDeadline(check, deadline) => {
-                let answered = check.is_covered(env, host, deadline);
+            Self::ReadDeadline(mut check, deadline) => {
+                let is_proved = check.is_proved(env, host, deadline)?;
+                let answered =
+                    is_proved && check.at < deadline || check.is_covered(env, host, deadline);
                 if !answered && host.checks_wait && at < check.at + GRACE_PERIOD {
                     return Ok(Self::Waiting(check));
                 }
@@ -118,6 +132,27 @@ impl Worker {
 }
 
 impl Check {
+    /// Q6. A proof rests on no lease, so it must be true even if the deadline keeps it from being used.
+    /// Only a deadline, though, shows that the cache has turned away from a history (H1).
+    fn is_proved(
+        &mut self,
+        env: &mut Env,
+        host: &Host,
+        deadline: Moment,
+    ) -> Result<bool, Violation> {
+        let is_needed = self.at_the_latest.is_none_or(|at| at >= deadline);
+        if host.trust == ClockTrust::Steady || !is_needed {
+            return Ok(false);
+        }
+        let asking = self.asking.get_or_insert_with(|| Asking::begin(env, host, &self.region));
+        let is_proved = asking.proves(&self.region);
+        if is_proved && env.logs.len() == 1 {
+            judge::fresh(host.id, &self.region.state(), self.required.as_ref())?;
+        }
+        env.tally.add(Count::ProofsByDatagram, (is_proved && self.at < deadline).into());
+        Ok(is_proved)
+    }
+
     /// K1 and K5. It calls for a round if that is all it lacks.
     fn is_covered(&self, env: &mut Env, host: &Host, deadline: Moment) -> bool {
         if self.at_the_latest.is_some_and(|at| at < deadline) {

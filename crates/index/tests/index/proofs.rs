@@ -1,0 +1,297 @@
+//! A reader that asks for its own proofs (Q6, Q7), with the tests playing the nodes.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::thread;
+use std::time::Duration;
+
+use inforce_index::machine::MachineClock;
+use inforce_index::{Began, Proof, Question, ReadError, Reader, Writer, boottime};
+use inforce_protocol::proof::{
+    Contact, Contacts, DATAGRAM_BYTES, Pass, Reading, Reply, Role, Statement, Weight,
+};
+use inforce_protocol::{Mark, Moment, Origin, Position};
+
+use crate::fork::Child;
+use crate::{ANA_READS_CHART, ana_reads_chart, apply, open_writer};
+
+const UNCONFIRMED: Result<bool, ReadError> = Err(ReadError::Unconfirmed);
+
+/// With such round trips, no test is slow enough to cause a hedge.
+const FAR: Duration = Duration::from_secs(60);
+
+struct Node {
+    socket: UdpSocket,
+    pass: Pass,
+}
+
+/// A request that a node has read.
+#[derive(Clone, Copy)]
+struct Asked {
+    nonce: u64,
+    by: SocketAddr,
+}
+
+impl Node {
+    fn new(ticket: u64) -> Self {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        Self { socket, pass: Pass { ticket, key: [ticket as u8; 16] } }
+    }
+
+    fn read(&self) -> Asked {
+        let mut bytes = [0; DATAGRAM_BYTES];
+        let (_, by) = self.socket.recv_from(&mut bytes).expect("it is asked");
+        Asked { nonce: self.pass.open_request(&bytes).unwrap(), by }
+    }
+
+    fn is_asked(&self) -> bool {
+        self.socket.set_nonblocking(true).unwrap();
+        let is_asked = self.socket.peek(&mut [0]).is_ok();
+        self.socket.set_nonblocking(false).unwrap();
+        is_asked
+    }
+
+    fn reply(&self, Asked { nonce, by }: Asked, floor: u64) {
+        let floor = Mark { position: Position(floor), hash: 0 };
+        let statement = Statement { origin: Origin(1), floor, unix_ms: 0, weight: Weight::Vote };
+        let reply = Reply { nonce, reading: Reading::default(), statement: Some(statement) };
+        self.socket.send_to(&self.pass.reply(&reply), by).unwrap();
+    }
+
+    fn answer(&self, floor: u64) -> Asked {
+        let asked = self.read();
+        self.reply(asked, floor);
+        asked
+    }
+}
+
+fn contacts(nodes: &[Node], round_trip: Duration) -> Contacts {
+    let contact = |node: &Node| Contact {
+        address: node.socket.local_addr().unwrap(),
+        pass: node.pass,
+        role: Role::Voter,
+        is_steady: false,
+        round_trip,
+    };
+    let list = nodes.iter().map(contact).collect();
+    Contacts { origin: Origin(1), from: Position::ZERO, era: 0, voters: nodes.len(), list }
+}
+
+/// A region at position 1, in which Ana may read the chart. No round is ever confirmed in it.
+fn guest(round_trip: Duration) -> (Writer, Reader, [Node; 3]) {
+    let mut writer = open_writer(None);
+    writer.set_clock(&MachineClock::Untrusted);
+    apply(&mut writer, &ana_reads_chart(true));
+    let nodes = [1, 2, 3].map(Node::new);
+    writer.gate().set_contacts(&contacts(&nodes, round_trip));
+    let reader = writer.reader();
+    (writer, reader, nodes)
+}
+
+fn attempt(reader: &Reader, began: &mut Began) -> Result<bool, ReadError> {
+    let [subject, action, resource] = ANA_READS_CHART;
+    let mut allowed = [false];
+    reader.attempt(&[Question::new(subject, action, resource)], &mut allowed, began)?;
+    Ok(allowed[0])
+}
+
+/// A check whose datagrams have just been sent.
+fn begin(reader: &Reader) -> Began {
+    let mut began = Began::default();
+    assert_eq!(attempt(reader, &mut began), UNCONFIRMED);
+    began
+}
+
+/// Its outcome, unless it is still unconfirmed after this much `patience`.
+fn finish(reader: &Reader, began: &mut Began, patience: Duration) -> Result<bool, ReadError> {
+    let end = boottime() + patience;
+    loop {
+        reader.await_renewal(began, Duration::from_millis(5));
+        match attempt(reader, began) {
+            UNCONFIRMED if boottime() < end => {}
+            outcome => return outcome,
+        }
+    }
+}
+
+fn check(reader: &Reader) -> Result<bool, ReadError> {
+    let mut began = Began::default();
+    attempt(reader, &mut began).or_else(|_| finish(reader, &mut began, Duration::from_secs(20)))
+}
+
+fn wait_briefly(reader: &Reader, began: &mut Began) -> Result<bool, ReadError> {
+    finish(reader, began, Duration::from_millis(20))
+}
+
+#[test]
+fn a_check_asks_a_bare_majority_and_counts_each_node_once() {
+    let (_writer, reader, nodes) = guest(FAR);
+    let mut began = begin(&reader);
+    let asked = nodes[0].answer(1);
+    nodes[0].reply(asked, 1);
+    assert_eq!(wait_briefly(&reader, &mut began), UNCONFIRMED);
+    nodes[1].answer(1);
+    assert_eq!(finish(&reader, &mut began, FAR), Ok(true));
+    assert_eq!((nodes[2].is_asked(), reader.proofs()), (false, 1));
+}
+
+#[test]
+fn replies_to_an_earlier_check_do_not_answer_a_later_one() {
+    let (_writer, reader, nodes) = guest(FAR);
+    let mut first = begin(&reader);
+    let asked = [0, 1].map(|nth| nodes[nth].answer(1));
+    assert_eq!(finish(&reader, &mut first, FAR), Ok(true));
+    let mut second = begin(&reader);
+    (0..2).for_each(|nth| nodes[nth].reply(asked[nth], 1));
+    assert_eq!(wait_briefly(&reader, &mut second), UNCONFIRMED);
+}
+
+#[test]
+fn a_proof_serves_the_checks_that_began_before_it_and_no_other() {
+    let (_writer, reader, nodes) = guest(FAR);
+    let mut checks = [(); 3].map(|()| begin(&reader));
+    let asked = [0, 1].map(|nth| [(); 3].map(|()| nodes[nth].read()));
+    (0..2).for_each(|nth| nodes[nth].reply(asked[nth][1], 1));
+    assert_eq!(finish(&reader, &mut checks[1], FAR), Ok(true));
+    assert_eq!(attempt(&reader, &mut checks[0]), Ok(true));
+    assert_eq!(wait_briefly(&reader, &mut checks[2]), UNCONFIRMED);
+}
+
+#[test]
+fn a_check_waits_for_its_cache_to_reach_the_floors_and_answers_from_there() {
+    let (mut writer, reader, nodes) = guest(FAR);
+    let mut began = begin(&reader);
+    nodes[..2].iter().zip([1, 2]).for_each(|(node, floor)| _ = node.answer(floor));
+    assert_eq!(wait_briefly(&reader, &mut began), UNCONFIRMED);
+    assert!(nodes[2].is_asked(), "its floor may be lower");
+    apply(&mut writer, &ana_reads_chart(false));
+    assert_eq!(finish(&reader, &mut began, FAR), Ok(false));
+}
+
+#[test]
+fn replies_count_by_the_roster_of_the_state_that_answers() {
+    let (mut writer, reader, nodes) = guest(FAR);
+    let mut began = begin(&reader);
+    let successors = [4, 5, 6].map(Node::new);
+    writer.gate().set_contacts(&Contacts { from: Position(2), ..contacts(&successors, FAR) });
+    apply(&mut writer, &ana_reads_chart(true));
+    nodes[..2].iter().for_each(|node| _ = node.answer(1));
+    assert_eq!(wait_briefly(&reader, &mut began), UNCONFIRMED);
+    successors[1..].iter().for_each(|node| _ = node.answer(2));
+    assert_eq!(finish(&reader, &mut began, FAR), Ok(true));
+}
+
+#[test]
+fn a_silent_node_costs_one_hedge_and_is_then_left_out() {
+    let (writer, reader, nodes) = guest(Duration::ZERO);
+    let mut began = begin(&reader);
+    nodes[1].answer(1);
+    assert_eq!(wait_briefly(&reader, &mut began), UNCONFIRMED);
+    nodes[2].answer(1);
+    nodes[0].read();
+    assert!(nodes.iter().all(|node| !node.is_asked()), "nobody is asked twice");
+    writer.gate().set_contacts(&contacts(&nodes, FAR));
+    assert_eq!(finish(&reader, &mut began, FAR), Ok(true));
+    begin(&reader);
+    assert_eq!(nodes.each_ref().map(Node::is_asked), [false, true, true]);
+}
+
+#[test]
+fn a_proof_does_not_stand_in_for_a_deadline() {
+    let (writer, reader, nodes) = guest(FAR);
+    let mut began = begin(&reader);
+    nodes[..2].iter().for_each(|node| _ = node.answer(1));
+    writer.gate().set_deadline(Moment::ZERO);
+    assert!(matches!(finish(&reader, &mut began, FAR), Err(ReadError::Lapsed(_))));
+}
+
+#[test]
+fn a_check_whose_datagrams_are_lost_calls_for_a_round() {
+    let (writer, reader, _nodes) = guest(Duration::ZERO);
+    let gate = writer.gate();
+    let bell = gate.bell();
+    let agent = thread::spawn(move || {
+        bell.listen(|round| {
+            gate.begin_round(round);
+            gate.set_confirmed(round);
+        });
+    });
+    for _ in 0..100 {
+        assert_eq!(check(&reader), Ok(true));
+    }
+    writer.gate().close();
+    agent.join().unwrap();
+    assert_eq!(reader.proofs(), 0);
+}
+
+#[test]
+fn the_checks_of_a_request_share_a_proof_but_each_needs_a_running_lease() {
+    let (writer, reader, nodes) = guest(FAR);
+    let proof = Proof::from(<[u64; 4]>::from(reader.prove()));
+    nodes[..2].iter().for_each(|node| _ = node.answer(1));
+    for _ in 0..10 {
+        assert_eq!(attempt(&reader, &mut proof.began()), Ok(true));
+    }
+    assert_eq!((nodes[0].is_asked(), reader.proofs()), (false, 1));
+    writer.gate().set_deadline(boottime());
+    assert!(matches!(attempt(&reader, &mut proof.began()), Err(ReadError::Lapsed(_))));
+}
+
+#[test]
+fn a_proof_that_is_kept_for_long_or_taken_to_another_region_is_not_shared() {
+    let (_writer, reader, nodes) = guest(FAR);
+    let (_other_writer, other, other_nodes) = guest(FAR);
+    let proof = reader.prove();
+    let mut began = begin(&other);
+    nodes[..2].iter().chain(&other_nodes[..2]).for_each(|node| _ = node.answer(1));
+    assert_eq!(finish(&other, &mut began, FAR), Ok(true));
+    assert_eq!(attempt(&other, &mut proof.began()), UNCONFIRMED);
+    assert_eq!(attempt(&reader, &mut proof.began()), Ok(true));
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(attempt(&reader, &mut proof.began()), UNCONFIRMED);
+}
+
+#[test]
+fn a_forked_child_asks_from_a_socket_of_its_own() {
+    let (_writer, reader, nodes) = guest(FAR);
+    let mut began = begin(&reader);
+    let parents = nodes[0].answer(1).by;
+    nodes[1].answer(1);
+    assert_eq!(finish(&reader, &mut began, FAR), Ok(true));
+    Child::fork(|| _ = begin(&reader)).run();
+    assert_ne!(nodes[0].read().by, parents);
+}
+
+#[test]
+fn more_threads_than_sockets_are_all_answered() {
+    let (_writer, reader, nodes) = guest(FAR);
+    thread::scope(|scope| {
+        for node in &nodes[..2] {
+            scope.spawn(|| {
+                let mut bytes = [0; DATAGRAM_BYTES];
+                while let Ok((DATAGRAM_BYTES, by)) = node.socket.recv_from(&mut bytes) {
+                    node.reply(Asked { nonce: node.pass.open_request(&bytes).unwrap(), by }, 1);
+                }
+            });
+        }
+        let work = || (0..100).all(|_| check(&reader) == Ok(true));
+        let workers = [(); 40].map(|()| scope.spawn(work));
+        let are_answered = workers.map(|it| it.join().unwrap());
+        for node in &nodes[..2] {
+            nodes[2].socket.send_to(&[], node.socket.local_addr().unwrap()).unwrap();
+        }
+        assert_eq!(are_answered, [true; 40]);
+    });
+}
+
+#[test]
+fn the_table_is_read_as_it_was_written_and_outlasts_the_records_around_it() {
+    let (mut writer, reader, nodes) = guest(FAR);
+    let mut written = Contacts { from: Position(3), era: 4, ..contacts(&nodes, FAR) };
+    let address = "[2001:db8::1]:7".parse().unwrap();
+    written.list[2] = Contact { address, role: Role::Relay, is_steady: true, ..written.list[2] };
+    writer.gate().set_contacts(&written);
+    (0..100).for_each(|nth| apply(&mut writer, &ana_reads_chart(nth % 2 == 0)));
+    assert_eq!(reader.contacts(), written);
+    assert_eq!(open_writer(None).reader().contacts(), Contacts::default());
+}
