@@ -108,8 +108,10 @@ impl Credentials {
 
     /// Ends every link to the holders of these certificates, and makes no more.
     pub fn revoke(&self, certificates: &[CertificateId]) {
-        self.0.peers.lock().revoke(certificates);
-        RULINGS.fetch_add(1, SeqCst);
+        let mut peers = self.0.peers.lock();
+        if peers.revoke(certificates) {
+            RULINGS.fetch_add(1, SeqCst);
+        }
     }
 
     /// Whether the log or a revocation list has revoked the certificate.
@@ -137,8 +139,10 @@ impl Credentials {
     /// ends is a server.
     pub fn upgrade(&self, cluster_version: Version) {
         let mut known = self.0.cluster_version.write();
-        *known = cluster_version.max(*known);
-        RULINGS.fetch_add(1, SeqCst);
+        if cluster_version > *known {
+            *known = cluster_version;
+            RULINGS.fetch_add(1, SeqCst);
+        }
     }
 
     /// Notes the time that the nodes agree on. It tells a member whose own clock is before the start

@@ -32,10 +32,13 @@ pub(super) struct Peers {
 }
 
 impl Peers {
-    pub(super) fn revoke(&mut self, certificates: &[CertificateId]) {
+    /// Returns whether any of them is new.
+    pub(super) fn revoke(&mut self, certificates: &[CertificateId]) -> bool {
+        let before = self.revoked.len();
         self.revoked.extend(certificates);
         let ended = self.linked().filter(|peer| self.bars(&peer.certificate, &peer.grounds));
         ended.for_each(|peer| peer.revoked.cancel());
+        self.revoked.len() > before
     }
 
     /// Lists the holder of a verified `chain`, until what this returns is dropped.

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use inforce_protocol::cache::Settings;
-use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, HOLDS_CURRENT_FOR, Round};
+use inforce_protocol::{
+    ClockTrust, DEFAULT_LONGEST_LEASE, HOLDS_CURRENT_FOR, Moment, Readiness, Round,
+};
 
-use crate::world::{At, Message, ONE, World, fixed, ms, roster};
+use crate::world::{At, Message, ONE, Relay, World, fixed, ms, roster};
 
 fn machine(nodes: usize, member: At) -> Option<usize> {
     match member {
@@ -81,6 +83,18 @@ fn a_round_is_confirmed_by_a_majority_of_the_relays_and_by_no_fewer() {
             assert_eq!(world.check(0).is_some(), unheard == 2);
         }
     }
+}
+
+#[test]
+fn a_relay_that_goes_by_its_own_node_does_not_speak_for_a_majority() {
+    let mut world = one_cache(3, true, fixed(ms(500)));
+    let speaks = |world: &World| world.relays.iter().any(|it| it.upstream.basis().is_some());
+    assert!(speaks(&world));
+    split(&mut world, |_, _, _| false);
+    world.run(ms(1_500));
+    let is_partial = |it: &&Relay| it.upstream.readiness(Moment::ZERO) == Readiness::Alone;
+    let alone = Vec::from_iter(world.relays.iter().filter(is_partial));
+    assert!(!alone.is_empty() && alone.iter().all(|it| it.upstream.basis().is_none()));
 }
 
 /// The world's log goes on without links. It holds every deadline to promise 2.
