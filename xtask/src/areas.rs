@@ -55,8 +55,8 @@ const AREAS: &[Area] = &[
         name: "storage",
         about: "the log, disks and the audit trail",
         stages: "verify-adaptive verify-large",
-        packages: "log audit",
-        topics: "audit disks formats poison releases roster stages",
+        packages: "log audit standalone",
+        topics: "audit disks formats poison releases roster stages storage",
     },
     Area {
         name: "restores",

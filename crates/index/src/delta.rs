@@ -5,8 +5,11 @@
 //! Entries are sorted, and their numbers are varints of the gap from the entry before, so a revocation takes two to six bytes. Encodings put end to end
 //! mean the same as the deltas merged.
 
+mod compact;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use self::compact::compact;
 use crate::changes::Assignment;
 use crate::{Edge, Expiry, Id, Lifetime, Relation, Space, View};
 

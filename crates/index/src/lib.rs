@@ -65,7 +65,7 @@ pub use began::{Began, Proof};
 pub use bell::Bell;
 pub use crew::on_all_cores;
 pub use decide::{Question, Verdict};
-pub use delta::Delta;
+pub use delta::{Delta, compact};
 pub use departures::Probe;
 pub use edge::{Edge, Id, MAX_NAME_BYTES, Relation, Space, mentioned_by};
 pub use error::{Damaged, OpenError, ReadError, WriteError};

@@ -46,6 +46,28 @@ impl Counts {
         self.update(self.len - 1, |_| count);
     }
 
+    /// Lengthens the list with zeros, if need be.
+    pub(crate) fn set(&mut self, nth: usize, count: u32) {
+        (self.len..=nth).for_each(|_| self.push(0));
+        self.update(nth, |_| count);
+    }
+
+    /// The counts that differ from the `earlier` ones, in order. Beyond its end a list has zeros.
+    pub(crate) fn changes_since<'a>(
+        &'a self,
+        earlier: &'a Self,
+    ) -> impl Iterator<Item = (usize, u32)> {
+        static ZEROS: [AtomicU32; CHUNK] = [const { AtomicU32::new(0) }; CHUNK];
+        let chunks = (0..self.chunks.len().max(earlier.chunks.len())).map(move |nth| {
+            (nth * CHUNK, [self, earlier].map(|it| it.chunks.get(nth).map_or(&ZEROS, |it| &**it)))
+        });
+        let unshared = chunks.filter(|(_, [now, then])| !std::ptr::eq(*now, *then));
+        unshared.flat_map(|(first, [now, then])| {
+            let counts = (first..).zip(now.iter().map(|it| it.load(Relaxed))).zip(then);
+            counts.filter(|((_, now), then)| *now != then.load(Relaxed)).map(|(it, _)| it)
+        })
+    }
+
     /// Up to the last that is not zero, so that they are the same on every node.
     pub(crate) fn in_use(&self) -> impl Iterator<Item = u32> {
         let last = (0..self.len).rfind(|&nth| self.get(nth) > 0);

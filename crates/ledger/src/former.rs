@@ -53,7 +53,7 @@ impl Past<'_> {
 
 /// The newer half, and the older. A clone shares everything.
 #[derive(Clone, Default)]
-pub(crate) struct FormerNames([SortedMap<u64, ()>; 2]);
+pub(crate) struct FormerNames(pub(crate) [SortedMap<u64, ()>; 2]);
 
 impl FormerNames {
     pub(crate) fn of(halves: [Vec<u64>; 2]) -> Self {
@@ -98,9 +98,14 @@ impl FormerNames {
 
     fn add(&mut self, hashes: Vec<u64>) {
         if self.0[0].len() >= HALF {
-            self.0[1] = std::mem::take(&mut self.0[0]);
+            self.turn();
         }
         insert(&mut self.0[0], hashes);
+    }
+
+    /// Forgets the older half, and begins a new one.
+    pub(crate) fn turn(&mut self) {
+        self.0[1] = std::mem::take(&mut self.0[0]);
     }
 }
 

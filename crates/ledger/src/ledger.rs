@@ -29,7 +29,7 @@ use crate::size::MOST;
 use crate::snapshot::OwnPart;
 use crate::stage::{Findings, Stage, Watches};
 use crate::stores::Stores;
-use crate::{Edition, Effects, Hazard, Objection, Pin, Snapshot};
+use crate::{Edition, Effects, Hazard, Journal, Objection, Pin, Snapshot};
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
@@ -50,6 +50,8 @@ pub struct Ledger {
     pub(crate) effects: Effects,
     pub(crate) stage: Option<Stage>,
     pub(crate) watches: Watches,
+    /// Kept from a node's first snapshot in layers on.
+    pub(crate) journal: Option<Journal>,
     /// That of the entry which is being applied.
     pub(crate) fuel: Option<Arc<Fuel>>,
     pub(crate) edition: Edition,
@@ -118,6 +120,7 @@ impl Ledger {
             effects: Effects::default(),
             stage: None,
             watches: Watches::default(),
+            journal: None,
             fuel: None,
             edition: Edition::CURRENT,
             stamp_ms: 0,
@@ -147,6 +150,7 @@ impl Ledger {
             effects: Effects::default(),
             stage: self.stage.clone(),
             watches: Watches::default(),
+            journal: None,
             fuel: None,
             edition: self.edition.max(Edition::NAMED),
             stamp_ms: 0,
@@ -157,6 +161,22 @@ impl Ledger {
     /// Reads what [`Snapshot::write`] wrote, and not a byte more. After a power cut every check
     /// waits for this, so all that the index does not need is done beside it or afterwards.
     pub fn restore(mut from: impl Read) -> Result<Self, Error> {
+        let own = OwnPart::read(&mut from)?;
+        let position = own.position;
+        let index = |from: &mut _| {
+            let mut index = new_region()?;
+            index.load(from, position).map(|()| index)
+        };
+        Self::assemble(own, from, index, Reverse::load)
+    }
+
+    /// Works out what a snapshot leaves out, while the regions are taken `from` it.
+    pub(crate) fn assemble<R>(
+        own: OwnPart,
+        mut from: R,
+        index: impl FnOnce(&mut R) -> Result<Writer, WriteError>,
+        reverse: impl FnOnce(R) -> Result<Reverse, WriteError>,
+    ) -> Result<Self, Error> {
         let OwnPart {
             position,
             clock,
@@ -167,16 +187,15 @@ impl Ledger {
             former,
             mut stores,
             stage,
-        } = OwnPart::read(&mut from)?;
+        } = own;
         thread::scope(|scope| {
             let indexing = scope.spawn(|| IdempotencyTable::of(attempts));
-            let mut index = new_region()?;
-            index.load(&mut from, position)?;
+            let index = index(&mut from)?;
             stores.recall_supplied(index.view());
             stores.recall_bindings(index.view());
             let loaded = index.pin();
             let folding = scope.spawn(move || CaseIndex::of(loaded.view()));
-            let mut reverse = Reverse::load(from)?;
+            let mut reverse = reverse(from)?;
             reverse.forward = stores.remains.has_sets().then(|| index.pin());
             let names =
                 Names::of(mentions, stage.as_ref().map_or(&NameSet::default(), |it| &it.spare));
@@ -205,6 +224,7 @@ impl Ledger {
                 effects,
                 stage,
                 watches: Watches::default(),
+                journal: None,
                 fuel: None,
                 edition: Edition::CURRENT,
                 stamp_ms: 0,

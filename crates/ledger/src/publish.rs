@@ -139,7 +139,9 @@ impl Ledger {
             // The index takes one delta at each position. After a skip an entry may write several
             // (S1), so the index then runs ahead, until the snapshot that founds the next history.
             let position = self.position().max(self.index.writer().position().next());
-            self.index.writer().apply(&delta.encode(), position)?;
+            let encoded = delta.encode();
+            self.index.writer().apply(&encoded, position)?;
+            self.journal.iter_mut().for_each(|journal| journal.note(&delta, &encoded));
             self.search_cache.follow(self.index.bare_view(), &delta);
             self.case_index.note_leavers(self.index.bare_view(), delta.edges());
         }

@@ -48,10 +48,17 @@ pub struct Snapshot {
 impl Snapshot {
     /// Writes everything that a node needs, for [`Ledger::restore`](crate::Ledger::restore).
     pub fn write(self, mut to: impl Write) -> io::Result<()> {
+        self.write_own_part(&mut to)?;
+        // Not trimmed: how far a sweep gets depends on the limits on ids, so all nodes need the same.
+        self.index.write_snapshot(&mut to).map_err(io_error)?;
+        self.reverse.wait().write_snapshot(to).map_err(io_error)
+    }
+
+    pub(crate) fn write_own_part(&self, mut to: impl Write) -> io::Result<()> {
         let Self {
             position,
-            index,
-            reverse,
+            index: _,
+            reverse: _,
             stores,
             clock,
             name_bytes,
@@ -73,10 +80,7 @@ impl Snapshot {
         write_list(&mut to, attempts.iter())?;
         mentions.iter().try_for_each(|counts| write_list(&mut to, counts.in_use()))?;
         write_stage(&mut to, stage.as_ref())?;
-        former.halves().try_for_each(|half| write_list(&mut to, half))?;
-        // Not trimmed: how far a sweep gets depends on the limits on ids, so all nodes need the same.
-        index.write_snapshot(&mut to).map_err(io_error)?;
-        reverse.wait().write_snapshot(to).map_err(io_error)
+        former.halves().try_for_each(|half| write_list(&mut to, half))
     }
 }
 
@@ -164,7 +168,10 @@ fn read_stores(from: &mut impl Read) -> io::Result<Stores> {
     postcard::from_bytes(&bytes).map_err(|_| damaged("the stores are malformed"))
 }
 
-fn write_list(to: &mut impl Write, mut items: impl Iterator<Item: Serialize>) -> io::Result<()> {
+pub(crate) fn write_list(
+    to: &mut impl Write,
+    mut items: impl Iterator<Item: Serialize>,
+) -> io::Result<()> {
     loop {
         let some: Vec<_> = items.by_ref().take(ITEMS_PER_FRAME).collect();
         write_frame(to, &some)?;
@@ -174,7 +181,10 @@ fn write_list(to: &mut impl Write, mut items: impl Iterator<Item: Serialize>) ->
     }
 }
 
-fn read_list<T: DeserializeOwned>(from: &mut impl Read, mut add: impl FnMut(T)) -> io::Result<()> {
+pub(crate) fn read_list<T: DeserializeOwned>(
+    from: &mut impl Read,
+    mut add: impl FnMut(T),
+) -> io::Result<()> {
     loop {
         let some: Vec<T> = read_frame(from)?;
         if some.is_empty() {
@@ -184,7 +194,7 @@ fn read_list<T: DeserializeOwned>(from: &mut impl Read, mut add: impl FnMut(T)) 
     }
 }
 
-fn write_frame(to: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
+pub(crate) fn write_frame(to: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
     let bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
     assert!(bytes.len() <= MAX_FRAME_BYTES, "a frame of {} bytes could not be read", bytes.len());
     to.write_all(&(bytes.len() as u32).to_le_bytes())?;
@@ -192,7 +202,7 @@ fn write_frame(to: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
     to.write_all(&xxh3_64(&bytes).to_le_bytes())
 }
 
-fn read_frame<T: DeserializeOwned>(from: &mut impl Read) -> io::Result<T> {
+pub(crate) fn read_frame<T: DeserializeOwned>(from: &mut impl Read) -> io::Result<T> {
     let length = u32::from_le_bytes(read_array(from)?) as usize;
     if length > MAX_FRAME_BYTES {
         return Err(damaged("a frame is too long"));

@@ -45,6 +45,32 @@ impl<K: Ord + Copy, V: PartialEq + Copy> SortedMap<K, V> {
         entries.skip_while(move |&(key, _)| key < first)
     }
 
+    /// The assignments that make this of an `earlier` map, in order.
+    pub(crate) fn changes_since(&self, earlier: &Self) -> impl Iterator<Item = (K, Option<V>)> {
+        let mut old = earlier.unshared_with(self).peekable();
+        let mut new = self.unshared_with(earlier).peekable();
+        std::iter::from_fn(move || {
+            loop {
+                let key = old.peek().into_iter().chain(new.peek()).map(|it| it.0).min()?;
+                let before = old.next_if(|it| it.0 == key).map(|it| it.1);
+                let after = new.next_if(|it| it.0 == key).map(|it| it.1);
+                if before != after {
+                    return Some((key, after));
+                }
+            }
+        })
+    }
+
+    /// The entries of the runs that `other` does not have too.
+    fn unshared_with(&self, other: &Self) -> impl Iterator<Item = (K, V)> {
+        let mut others = other.runs.iter().peekable();
+        let unshared = self.runs.iter().filter(move |&(last, run)| {
+            while others.next_if(|it| it.0 < last).is_some() {}
+            !others.peek().is_some_and(|it| Arc::ptr_eq(it.1, run))
+        });
+        unshared.flat_map(|(_, run)| run.iter().copied())
+    }
+
     /// Assigns or removes keys, which must ascend. `changed` is told each one whose value differs,
     /// with its values before and after.
     pub(crate) fn assign(
@@ -162,6 +188,7 @@ mod tests {
                 map.assign(&changes, |key, before, after| told.push((key, before, after)));
 
                 assert_eq!(told, expected);
+                assert!(map.changes_since(&clone).eq(expected.iter().map(|it| (it.0, it.2))));
                 assert!(map.iter().eq(tree.clone()) && map.len() == tree.len());
                 let first = random.random_range(0..6_000);
                 assert!(map.onward(first).eq(tree.range(first..).map(|(&k, &v)| (k, v))));

@@ -106,7 +106,7 @@ impl Backup {
             hasher.update(&buffer[..count]);
             to.write_all(&buffer[..count])?;
         }
-        if hasher.count() != self.0.size().whole {
+        if hasher.count() != self.0.size() {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(hasher.finalize().into())
@@ -118,16 +118,24 @@ pub(crate) async fn take(run: &Run, wanted: Position) -> Result<Backup, Stopped>
     let (Some(raft), Some(disk)) = (run.raft.get(), run.disk()) else {
         return Err(Stopped::Failed("Raft is not running".into()));
     };
-    while position(disk.contents().snapshot().last) < wanted {
-        if run.status().applied >= wanted && raft.trigger().snapshot().await.is_err() {
-            return Err(run.halt.stopped().await);
+    let open = async || {
+        while position(disk.contents().snapshot().last) < wanted || disk.is_snapshot_lost() {
+            if run.status().applied >= wanted && raft.trigger().snapshot().await.is_err() {
+                return Err(run.halt.stopped().await);
+            }
+            if let Ok(why) = timeout(SNAPSHOT_POLL, run.halt.stopped()).await {
+                return Err(why);
+            }
         }
-        if let Ok(why) = timeout(SNAPSHOT_POLL, run.halt.stopped()).await {
-            return Err(why);
-        }
-    }
-    let opened =
-        off_thread(move || disk.verified_snapshot()?.ok_or(io::ErrorKind::NotFound.into()));
-    let snapshot = opened.await.map_err(|cause| Stopped::disk(&run.config.data, cause))?;
+        let disk = disk.clone();
+        Ok(off_thread(move || disk.verified_snapshot()?.ok_or(io::ErrorKind::NotFound.into()))
+            .await)
+    };
+    // A snapshot has parts that were written long ago. If one has gone bad, the next is written anew.
+    let opened = match open().await? {
+        Err(_) => open().await?,
+        opened => opened,
+    };
+    let snapshot = opened.map_err(|cause| Stopped::disk(&run.config.data, cause))?;
     Ok(Backup(Arc::new(snapshot)))
 }

@@ -1,12 +1,12 @@
 //! Configures and runs openraft on this crate's disk, links and state machine.
 
 pub(crate) mod applier;
+pub(crate) mod backlog;
 pub(crate) mod check_quorum;
 mod compaction;
 pub(crate) mod failover;
 pub(crate) mod needs;
 mod network;
-pub(crate) mod replay_cost;
 mod storage;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -76,7 +76,7 @@ pub(crate) async fn start(
     };
     let config = Arc::new(config.validate().map_err(failed)?);
     let mut applier =
-        Applier::start(machine, disk.clone(), marker, run.replay_cost.clone()).map_err(failed)?;
+        Applier::start(machine, disk.clone(), marker, run.backlog.clone()).map_err(failed)?;
     let loading = applier.load().await.map_err(failed)?;
     let starting = async {
         let network = Network::new(run.clone(), disk.clone());
@@ -95,7 +95,7 @@ pub(crate) async fn supervise(run: &Run, raft: &Raft, disk: &Disk) -> Stopped {
 }
 
 async fn maintain(run: &Run, raft: &Raft, disk: &Disk) -> Result<Infallible, Fatal<Types>> {
-    let mut compaction = Compaction::new(run);
+    let compaction = Compaction::new(run);
     // After a power cut there is no leader to wait for. If there is one, the pre-vote fails.
     raft.trigger().elect(true).await?;
     let mut changes = raft.server_metrics();

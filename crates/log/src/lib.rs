@@ -2,7 +2,7 @@
 //!
 //! Consensus is openraft's and the write-ahead log is raft-log's. This crate adds what they leave
 //! open: links, snapshots, forwarding proposals to the leader, and the repair that every start goes
-//! through before Raft runs (rules D1 to D10 and S1 of docs/rules.md). It knows nothing of
+//! through before Raft runs (rules D1 to D12 and S1 of docs/rules.md). It knows nothing of
 //! permissions or leases: commands are bytes, and a [`Machine`] gives them meaning.
 //!
 //! A [`Log`] has 3 threads, so that none of its callers and none of its slow work can delay a
@@ -41,7 +41,8 @@ pub use leader::{Change, Proposed, Route, Submission, Submitted};
 pub use lifecycle::forget_boot;
 pub use log::Log;
 pub use machine::{
-    Body, Committed, Extras, Founding, Machine, Stamp, WriteAttachments, WriteSnapshot,
+    Body, Committed, Extras, Founding, Machine, Occasion, Saving, Stamp, WriteAttachments,
+    WriteSnapshot,
 };
 pub use operate::REDIAL_TIME;
 pub use poison::{Skip, Skipped, skip};

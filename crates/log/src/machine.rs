@@ -17,6 +17,36 @@ pub type WriteSnapshot = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send
 /// Gives the attachments of such a state, and [creates](Attachment::create) the new ones in a directory.
 pub type WriteAttachments = Box<dyn FnOnce(&Path) -> io::Result<Vec<Attachment>> + Send>;
 
+/// Writes a snapshot: its attachments first, and then its own file.
+pub struct Saving {
+    /// Those of earlier snapshots may be among them.
+    pub attachments: WriteAttachments,
+    /// What [`Machine::restore`] will read.
+    pub state: WriteSnapshot,
+}
+
+impl Saving {
+    /// One without attachments.
+    pub fn of(state: impl FnOnce(&mut dyn Write) -> io::Result<()> + Send + 'static) -> Self {
+        Self { attachments: Box::new(|_| Ok(Vec::new())), state: Box::new(state) }
+    }
+}
+
+/// What a machine is told when it is asked for a snapshot.
+pub struct Occasion {
+    /// The state must be written from memory, since the last snapshot is damaged or is to be left behind.
+    pub is_anew: bool,
+    /// Has another snapshot taken soon, even if no entry comes. Any thread may call it, at any time.
+    pub ask_again: Box<dyn FnOnce() + Send>,
+}
+
+impl Occasion {
+    /// That of a snapshot on which no other will build.
+    pub fn anew() -> Self {
+        Self { is_anew: true, ask_again: Box::new(|| ()) }
+    }
+}
+
 /// A deterministic state, which starts empty. It runs on a thread of its own and may block.
 pub trait Machine: Send + 'static {
     /// Applies entries at consecutive positions, and returns one reply for each. An error stops the
@@ -42,19 +72,8 @@ pub trait Machine: Send + 'static {
         true
     }
 
-    /// About how many bytes the state takes. While that grows fast, fewer snapshots are taken.
-    fn size(&self) -> u64 {
-        0
-    }
-
-    /// Sets aside, cheaply, what the next [`snapshot`](Self::snapshot) leaves to its attachments.
-    /// No entry is applied in between.
-    fn attachments(&mut self) -> WriteAttachments {
-        Box::new(|_| Ok(Vec::new()))
-    }
-
     /// Pins the current state, cheaply. Another thread writes it out while applying goes on.
-    fn snapshot(&mut self) -> WriteSnapshot;
+    fn snapshot(&mut self, occasion: Occasion) -> Saving;
 
     /// Replaces the state with a later one, which a snapshot wrote. Its checksums have been verified.
     fn restore(&mut self, from: &mut dyn Read, extras: Extras) -> io::Result<()>;

@@ -13,6 +13,7 @@ pub(crate) mod intake;
 pub(crate) mod outbox;
 mod proposal;
 pub(crate) mod rations;
+mod returning;
 mod scheduler;
 mod stager;
 
@@ -151,6 +152,8 @@ pub(crate) struct Writer {
     pub(crate) old_sdks: crate::old_sdks::OldSdks,
     /// Whether the [founding wait](founding_wait) is over, or is known to be needless.
     pub(crate) has_waited: AtomicBool,
+    /// See [`returning`].
+    pub(crate) was_current: AtomicBool,
 }
 
 impl Writer {
@@ -296,11 +299,12 @@ impl Writer {
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
         }
-        if !self.leases.is_granting() {
+        if !self.leases.is_granting() && !self.leaves_writes_to_others() {
             Box::pin(sleep(START_TIMEOUT)).await;
-            self.leases.is_granting().then_some(()).ok_or(ProposeError::NotApplied)?;
         }
-        refuse_if_retired(&self.leases)
+        refuse_if_retired(&self.leases)?;
+        let takes_writes = self.leases.is_granting() && !self.leaves_writes_to_others();
+        Ok(takes_writes.then_some(()).ok_or(ProposeError::NotApplied)?)
     }
 
     /// Enters in the audit trail what `actor` is about to do outside the log, and judges their right

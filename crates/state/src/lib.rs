@@ -1,5 +1,5 @@
 //! The replicated state, and what each committed entry does to it. The code here is deterministic:
-//! it reads no clock and does no I/O.
+//! it reads no clock, and does no I/O but in the files that the log gives it for a snapshot.
 
 pub mod accounts;
 mod applied_rights;
@@ -14,6 +14,7 @@ mod excuse;
 mod execute;
 mod first_edition;
 mod founding;
+pub mod layers;
 pub mod mode;
 mod old_leavers;
 mod on_record;

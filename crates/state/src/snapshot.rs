@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::accounts::Accounts;
 use super::capacity::Ceiling;
 use super::enrolments::Enrolments;
+use super::layers::Layers;
 use super::mode::Mode;
 use super::old_leavers::OldLeavers;
 use super::repeats::{Repeats, SavedRepeats};
@@ -28,7 +29,7 @@ use super::{At, FoundingKind, OnRecord, Source, State};
 
 /// It saves a quarter of the bytes, and is quicker than the state is read. Level 1 saves 4% more, at a
 /// quarter of the speed.
-const COMPRESSION_LEVEL: i32 = -3;
+pub(crate) const COMPRESSION_LEVEL: i32 = -3;
 
 /// Starts a frame of zstd. Releases 0.1 and 0.2 did not compress.
 const COMPRESSED: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
@@ -90,6 +91,21 @@ impl State {
         trail: impl FnOnce() -> io::Result<Trail> + Send + 'static,
     ) -> WriteSnapshot {
         let ledger = self.ledger.snapshot();
+        let rest = self.after_ledger(self.directory.clone(), trail);
+        Box::new(move |out| {
+            let mut out = BufWriter::new(zstd::Encoder::new(out, COMPRESSION_LEVEL)?);
+            ledger.write(&mut out)?;
+            rest(&mut out)?;
+            out.into_inner()?.finish().map(drop)
+        })
+    }
+
+    /// Pins what follows the ledger in a snapshot, with this `directory` in it.
+    pub(crate) fn after_ledger(
+        &self,
+        directory: Directory,
+        trail: impl FnOnce() -> io::Result<Trail> + Send + 'static,
+    ) -> WriteSnapshot {
         let snapshot = Snapshot {
             version: self.version,
             history: self.head.history.clone(),
@@ -100,7 +116,7 @@ impl State {
             former_members: self.former_members.clone(),
             mode: self.mode,
             administrators: self.administrators.clone(),
-            directory: self.directory.clone(),
+            directory,
             revoked_certificates: self.revoked_certificates.clone(),
             enrolments: self.enrolments.clone(),
             accounts: self.accounts.clone(),
@@ -132,16 +148,14 @@ impl State {
         );
         let fourth = (self.version >= Version::FOURTH).then_some(fourth);
         let staged_amendments = self.staged_amendments();
-        Box::new(move |out| {
-            let mut out = BufWriter::new(zstd::Encoder::new(out, COMPRESSION_LEVEL)?);
-            ledger.write(&mut out)?;
+        Box::new(move |mut out| {
             trail()?.write(&mut out)?;
             let third = ThirdAdditions { staged_amendments: staged_amendments(), ..third };
             postcard::to_io(&(snapshot, additions, third), &mut out).map_err(io::Error::other)?;
             if let Some(fourth) = fourth {
                 postcard::to_io(&fourth, &mut out).map_err(io::Error::other)?;
             }
-            out.into_inner()?.finish().map(drop)
+            Ok(())
         })
     }
 
@@ -152,7 +166,13 @@ impl State {
 
     /// The same for any state.
     pub fn restore_with(from: impl Read, extras: Extras) -> io::Result<(Self, Trail)> {
-        let mut from = BufReader::new(from);
+        let (mut state, trail) = Layers::default().restore(from, extras)?;
+        state.ledger.drop_journal();
+        Ok((state, trail))
+    }
+
+    /// Reads a snapshot that is not in [layers](crate::layers).
+    pub(crate) fn read_whole(mut from: impl BufRead, extras: Extras) -> io::Result<(Self, Trail)> {
         if from.fill_buf()?.first() == COMPRESSED.first() {
             Self::read(BufReader::new(zstd::Decoder::with_buffer(from)?), extras)
         } else {
@@ -160,11 +180,18 @@ impl State {
         }
     }
 
-    fn read(
+    fn read(mut from: impl BufRead, extras: Extras) -> io::Result<(Self, Trail)> {
+        let ledger = Ledger::restore(&mut from).map_err(io::Error::other)?;
+        Self::read_after_ledger(ledger, None, from, extras)
+    }
+
+    /// A `directory` takes the place of the one that is read.
+    pub(crate) fn read_after_ledger(
+        ledger: Ledger,
+        directory: Option<Directory>,
         mut from: impl BufRead,
         Extras { founding, attachments }: Extras,
     ) -> io::Result<(Self, Trail)> {
-        let ledger = Ledger::restore(&mut from).map_err(io::Error::other)?;
         let trail = Trail::read(&mut from)?;
         let mut rest = Vec::new();
         from.read_to_end(&mut rest)?;
@@ -183,7 +210,7 @@ impl State {
             head: Head { history: snapshot.history, ..Head::default() },
             rosters: snapshot.rosters,
             administrators: snapshot.administrators,
-            directory: snapshot.directory,
+            directory: directory.unwrap_or(snapshot.directory),
             revoked_certificates: snapshot.revoked_certificates,
             mode: snapshot.mode,
             former_members: snapshot.former_members,

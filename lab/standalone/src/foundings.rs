@@ -26,7 +26,9 @@ impl Standalone {
 
     /// The history that a backup of this state and its `trail` founds.
     pub fn refounded(&self, trail: &Trail) -> io::Result<(Self, Trail)> {
-        let id: u64 = self.ledger().position().0;
+        // Like a random one, it must not lead back to an earlier history's name.
+        let id = (self.ledger().position().0 ^ self.head().history.origin().0).rotate_left(17);
+        let id: u64 = (!id).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let founding: Founding = Founding { id, generation: self.now_ms, nodes: Vec::new() };
         let (state, trail) = State::restore(&self.snapshot(trail)?[..], Some(founding))?;
         Ok((Self { now_ms: self.now_ms, state, disk: None }, trail))

@@ -4,6 +4,7 @@
 //! thread. A randomized test can therefore afford millions of them, and replay any from its seed.
 
 mod foundings;
+mod storage;
 
 use std::io;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use inforce_state::{Consequences, State};
 
 use self::foundings::Disk;
 pub use self::foundings::is_amendment;
+pub use self::storage::Storage;
 
 /// The state of a cluster of one. What would stop a node is a panic here.
 pub struct Standalone {

@@ -1,6 +1,7 @@
 //! Disks that come back empty, old or damaged, that fill up, and that all stop at once (D1 to D7).
 
 mod histories;
+mod layers;
 mod stalls;
 mod syncs;
 mod trials;

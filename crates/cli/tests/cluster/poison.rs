@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use inforce_link::{Acceptor, Arrival, Credentials, Dialer};
 use inforce_local::Node;
-use inforce_log::{Body, Committed, Config, Extras, Log, Machine, WriteSnapshot};
+use inforce_log::{Body, Committed, Config, Extras, Log, Machine, Occasion, Saving};
 use tokio::net::TcpListener;
 
 use crate::harness::{Answer, Cluster, Page, eventually, reader};
@@ -28,8 +28,8 @@ impl Machine for Stranger {
         Ok(vec![Bytes::new(); entries.len()])
     }
 
-    fn snapshot(&mut self) -> WriteSnapshot {
-        Box::new(|_| Err(io::Error::other("the test is too short for a snapshot")))
+    fn snapshot(&mut self, _: Occasion) -> Saving {
+        Saving::of(|_| Err(io::Error::other("the test is too short for a snapshot")))
     }
 
     fn restore(&mut self, _: &mut dyn Read, _: Extras) -> io::Result<()> {

@@ -80,8 +80,7 @@ async fn a_checkpoint_has_what_changed_and_not_the_whole_state() {
 
 /// By default the same happens after more changes, which would take longer to make.
 #[tokio::test]
-#[should_panic(expected = "for a few small changes")]
-async fn known_issue_a_node_writes_its_whole_state_again_after_a_few_changes() {
+async fn a_node_writes_little_for_a_few_changes_to_a_large_state() {
     let cluster = Cluster::start_with(|config| {
         config.nodes = 1;
         config.node_args = vec!["--snapshot-every=50".into()];
@@ -110,11 +109,10 @@ async fn known_issue_a_node_writes_its_whole_state_again_after_a_few_changes() {
     }
 }
 
-/// With a large state it is then far behind, and the write waits for it to catch up. A slow machine
+/// With a large state it would be far behind, and the write would wait for it to catch up. A slow machine
 /// may miss that span, so the node returns several times.
 #[tokio::test]
-#[should_panic(expected = "took a write while it was Starting")]
-async fn known_issue_a_returning_node_takes_writes_before_it_is_ready() {
+async fn a_returning_node_takes_no_write_before_it_is_ready() {
     let cluster = Cluster::start(0).await;
     let request = || WriteRequest::new(vec![reader("ana").grant()]);
     for _ in 0..8 {

@@ -1,10 +1,11 @@
 //! Files that never change, and that one snapshot hands on to the next without writing them again.
 //!
-//! A machine keeps in attachments what is too large for its memory, and reads them while it runs.
+//! A machine keeps in attachments what is too large for its memory, or to be written each time.
 //! A snapshot lists its attachments, each with a checksum, and is whole only with all of them. In a
 //! log they are files beside it, which are durable before it is and are removed once no snapshot
 //! lists them. They travel with it to another node, and a backup holds them at its end.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -30,7 +31,7 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
-    fn path_in(&self, dir: &Path) -> PathBuf {
+    pub(super) fn path_in(&self, dir: &Path) -> PathBuf {
         path_of(self.id, dir)
     }
 }
@@ -47,7 +48,7 @@ pub struct Attachment(Arc<Open>);
 #[derive(Debug)]
 struct Open {
     listing: Listing,
-    file: File,
+    file: Arc<File>,
     /// Where in the file it begins.
     start: u64,
     /// Set until a snapshot that lists a new attachment is published.
@@ -84,14 +85,19 @@ impl Attachment {
 
     fn of_draft(listing: Listing, written: BlobWriter) -> io::Result<Self> {
         let (file, draft) = written.finish()?;
-        Ok(Self(Arc::new(Open { listing, file, start: 0, draft: Mutex::new(Some(draft)) })))
+        Ok(Self(Arc::new(Open {
+            listing,
+            file: file.into(),
+            start: 0,
+            draft: Mutex::new(Some(draft)),
+        })))
     }
 
     pub(super) fn open(listing: Listing, dir: &Path) -> io::Result<Self> {
-        Ok(Self::within(listing, File::open(listing.path_in(dir))?, 0))
+        Ok(Self::within(listing, File::open(listing.path_in(dir))?.into(), 0))
     }
 
-    pub(super) fn within(listing: Listing, file: File, start: u64) -> Self {
+    pub(super) fn within(listing: Listing, file: Arc<File>, start: u64) -> Self {
         Self(Arc::new(Open { listing, file, start, draft: Mutex::default() }))
     }
 
@@ -126,10 +132,11 @@ impl Attachment {
 
 /// Removes the files of all attachments in `dir` but those that are `listed`.
 pub(super) fn remove_others(dir: &Path, listed: &[Attachment]) -> io::Result<()> {
+    let listed = HashSet::<_>::from_iter(listed.iter().map(|it| it.listing().path_in(dir)));
     for file in fs::read_dir(dir)? {
         let file = file?;
         let is_attachment = file.file_name().as_encoded_bytes().starts_with(FILE_PREFIX.as_bytes());
-        if is_attachment && listed.iter().all(|it| it.listing().path_in(dir) != file.path()) {
+        if is_attachment && !listed.contains(&file.path()) {
             fs::remove_file(file.path())?;
         }
     }

@@ -17,7 +17,7 @@ use crate::error::Halt;
 use crate::history::HistoryId;
 use crate::poison::Marker;
 use crate::types::{Addresses, Entry, Types, log_id};
-use crate::{Committed, Extras, Machine, WriteSnapshot};
+use crate::{Committed, Extras, Machine, Occasion, Saving};
 
 pub(crate) struct Stateless;
 
@@ -26,8 +26,8 @@ impl Machine for Stateless {
         Ok(vec![Bytes::new(); entries.len()])
     }
 
-    fn snapshot(&mut self) -> WriteSnapshot {
-        Box::new(|_| Ok(()))
+    fn snapshot(&mut self, _: Occasion) -> Saving {
+        Saving::of(|_| Ok(()))
     }
 
     fn restore(&mut self, _: &mut dyn Read, _: Extras) -> io::Result<()> {
@@ -89,8 +89,8 @@ impl Machine for Choosy {
         Stateless.apply(entries, used)
     }
 
-    fn snapshot(&mut self) -> WriteSnapshot {
-        Stateless.snapshot()
+    fn snapshot(&mut self, occasion: Occasion) -> Saving {
+        Stateless.snapshot(occasion)
     }
 
     fn restore(&mut self, from: &mut dyn Read, _: Extras) -> io::Result<()> {

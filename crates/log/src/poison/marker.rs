@@ -287,7 +287,7 @@ mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
     use super::*;
-    use crate::{Extras, WriteSnapshot};
+    use crate::{Extras, Occasion, Saving};
 
     const POISON: Position = Position(7);
 
@@ -309,8 +309,8 @@ mod tests {
             assert!(!self.poisoned);
         }
 
-        fn snapshot(&mut self) -> WriteSnapshot {
-            Box::new(|_| Ok(()))
+        fn snapshot(&mut self, _: Occasion) -> Saving {
+            Saving::of(|_| Ok(()))
         }
 
         fn restore(&mut self, _: &mut dyn io::Read, _: Extras) -> io::Result<()> {
@@ -369,8 +369,8 @@ mod tests {
             !self.0
         }
 
-        fn snapshot(&mut self) -> WriteSnapshot {
-            Box::new(|_| Ok(()))
+        fn snapshot(&mut self, _: Occasion) -> Saving {
+            Saving::of(|_| Ok(()))
         }
 
         fn restore(&mut self, _: &mut dyn io::Read, _: Extras) -> io::Result<()> {

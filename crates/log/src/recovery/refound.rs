@@ -18,7 +18,7 @@ use crate::poison::Marker;
 use crate::repair::Report;
 use crate::run::Run;
 use crate::types::{Addresses, Vote, committed, log_id, position};
-use crate::{Body, Committed, Excusal, Machine, Skipped};
+use crate::{Body, Committed, Excusal, Machine, Occasion, Skipped};
 
 /// Why the cluster is founded anew.
 #[derive(Debug)]
@@ -60,8 +60,7 @@ impl Run {
             let header =
                 header.refounded(founder.into_iter().chain(voters).collect::<Addresses>(), history);
             let copy = place.begin_copy()?;
-            let snapshot =
-                copy.draft()?.attach(machine.attachments())?.fill(header, machine.snapshot())?;
+            let snapshot = copy.draft()?.save(header, machine.snapshot(Occasion::anew()))?;
             io::Result::Ok((machine, copy, snapshot))
         });
         let (machine, copy, snapshot) = written.await?;

@@ -133,6 +133,15 @@ impl World for Live<'_> {
         Ok(Some(fetched.term))
     }
 
+    async fn begin_copy_of_own(&mut self) -> io::Result<()> {
+        self.discard_copy().await?;
+        let dir = self.dir.clone();
+        let copy = self.copy.insert(off_thread(move || dir.begin_copy()).await?).clone();
+        let history = self.own.contents().history().expect("it is of the target's history");
+        copy.write(Edit::Join(history));
+        copy.start_as(&self.own).await
+    }
+
     async fn swap_in_copy(&mut self) -> io::Result<()> {
         let old = self.own.clone();
         let copy = self.disk(Side::Copy).clone();

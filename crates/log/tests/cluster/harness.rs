@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use inforce_link::{Acceptor, Arrival, Authority, Credentials, Dialer, Identity, NodeAddress};
 use inforce_log::{
-    Body, Committed, Config, Extras, Log, Machine, Phase, ProposeError, WriteSnapshot,
+    Body, Committed, Config, Extras, Log, Machine, Occasion, Phase, ProposeError, Saving,
 };
 use inforce_protocol::{NodeName, Position};
 use parking_lot::Mutex;
@@ -76,9 +76,9 @@ impl Machine for List {
         Ok(replies)
     }
 
-    fn snapshot(&mut self) -> WriteSnapshot {
+    fn snapshot(&mut self, _: Occasion) -> Saving {
         let list = self.0.lock().clone();
-        Box::new(move |to: &mut dyn Write| to.write_all(&postcard::to_stdvec(&list).unwrap()))
+        Saving::of(move |to: &mut dyn Write| to.write_all(&postcard::to_stdvec(&list).unwrap()))
     }
 
     fn restore(&mut self, from: &mut dyn Read, _: Extras) -> io::Result<()> {

@@ -146,7 +146,7 @@ async fn a_short_command_is_not_applied_in_one_batch_with_a_later_long_one() {
 async fn a_few_short_commands_that_are_slow_to_apply_cause_one_snapshot() {
     let cluster = Cluster::start(1, None).await;
     let log = cluster.log(0);
-    for _ in 0..4 {
+    for _ in 0..11 {
         log.propose(HEAVY.into()).await.unwrap();
     }
     until("a snapshot", || log.status().snapshot > Position::ZERO).await;

@@ -58,7 +58,6 @@ async fn a_leader_whose_entries_were_all_committed_keeps_its_snapshot() {
 
 /// A leader that is killed under load always has such an entry.
 #[tokio::test]
-#[should_panic(expected = "it has fetched the whole state again")]
-async fn known_issue_a_leader_with_one_uncommitted_entry_fetches_the_whole_state_again() {
+async fn a_leader_with_an_uncommitted_entry_keeps_its_snapshot() {
     return_after_an_election(true).await;
 }

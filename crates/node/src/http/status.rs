@@ -227,7 +227,8 @@ impl Api {
         match self.leases.service_of(node) {
             Some(service) if service.stalled => NodeState::Stalled,
             Some(service) if service.granting && service.vouching => {
-                let is_behind = self.lag.is_behind(self.leases.vouched_by(node));
+                let is_behind = self.lag.is_behind(self.leases.vouched_by(node))
+                    || *node == self.node.name() && !self.node.writer.has_been_current();
                 if is_behind { NodeState::CatchingUp } else { NodeState::Serving }
             }
             Some(_) => NodeState::Starting,

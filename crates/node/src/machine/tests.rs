@@ -42,6 +42,7 @@ fn start() -> Lone {
     let (trail_writer, _) = TrailWriter::start(&data.path().join("audit")).unwrap();
     let state = State::empty().unwrap();
     let machine = Machine {
+        layers: Default::default(),
         revocations: Revocations::load(data.path(), credentials.clone()),
         credentials,
         rights: SharedRights::new(state.applied_rights()),

@@ -2,10 +2,9 @@
 
 use bytes::Bytes;
 use inforce_api::{Administration, Problem, Receipt, WriteRequest};
-use inforce_audit::Trail;
 use inforce_ledger::{Outcome, Request};
 use inforce_rights::{Actor, Credential, Refusal};
-use inforce_standalone::{Applied, Entry, Job, Standalone, Wanted, fueled, is_amendment};
+use inforce_standalone::{Applied, Entry, Job, Standalone, Storage, Wanted, fueled, is_amendment};
 use serde_json::json;
 
 use super::node::{Node, decode};
@@ -18,6 +17,9 @@ const CLERK: &str = "clerk";
 /// The follower starts again from its snapshot after so many entries.
 const RESTART_EVERY: u64 = 13;
 
+/// It takes one after so many too. So it starts from a base and many deltas.
+const SAVE_EVERY: u64 = 5;
+
 /// A request whose job is under way.
 pub(crate) struct Staged {
     pub(crate) write: WriteRequest,
@@ -29,9 +31,13 @@ pub(crate) struct Staged {
 }
 
 /// Applies the leader's entries to another state, which must come to the very same.
-pub(super) struct Follower(pub(super) Standalone);
+pub(super) struct Follower(pub(super) Standalone, Storage);
 
 impl Follower {
+    pub(super) fn of(machine: Standalone) -> Self {
+        Self(machine, Storage::default())
+    }
+
     pub(super) fn follow(&mut self, entry: Option<&Bytes>, now_ms: u64, leaders: &Applied) {
         self.0.now_ms = now_ms;
         let own = match entry {
@@ -40,8 +46,12 @@ impl Follower {
         };
         let outcome = |it: &Applied| (it.reply.clone(), it.delta.clone(), it.work);
         assert_eq!(outcome(&own), outcome(leaders), "a follower has gone another way");
-        if self.0.ledger().position().0.is_multiple_of(RESTART_EVERY) {
-            self.0.restart(&mut Trail::default()).expect("a node reads its own snapshot");
+        let position = self.0.ledger().position().0;
+        if position.is_multiple_of(SAVE_EVERY) || position.is_multiple_of(RESTART_EVERY) {
+            self.1.save(&mut self.0).expect("a node takes a snapshot");
+        }
+        if position.is_multiple_of(RESTART_EVERY) {
+            self.1.restart(&mut self.0).expect("a node reads its own snapshot");
         }
     }
 }

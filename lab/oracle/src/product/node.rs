@@ -85,7 +85,7 @@ impl Node {
             None => self.machine.refounded(&self.trail),
         };
         let (machine, trail) = found()?;
-        let follower: Option<Follower> = Some(Follower(found()?.0));
+        let follower: Option<Follower> = Some(Follower::of(found()?.0));
         let mut node: Self =
             Self { machine, trail, follower, fuel: self.fuel, ..Self::new(self.machine.now_ms) };
         if self.ranges.is_some() {
@@ -120,7 +120,7 @@ impl Node {
 
     /// Has a second state follow each entry. Call it before the first.
     pub(crate) fn add_follower(&mut self) {
-        self.follower = Some(Follower(Standalone::new(self.machine.now_ms)));
+        self.follower = Some(Follower::of(Standalone::new(self.machine.now_ms)));
     }
 
     /// `POST /v1/changes`, with or without `dry_run`.

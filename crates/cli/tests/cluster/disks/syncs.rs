@@ -31,12 +31,28 @@ pub(super) fn build(cluster: &Cluster) {
 
 /// Restarts the member that owns `data` as [`watch`] does, once the library is built.
 pub(super) fn restart_watched(cluster: &Cluster, member: &Process, data: &Path) {
+    preload(cluster, member, data);
+    wipe([member], data).and_then(|()| member.start()).unwrap();
+}
+
+/// Restarts a node that must keep its disk. What that holds so far counts as synced.
+pub(super) fn watch_from_now_on(cluster: &Cluster, node: &Node) {
+    build(cluster);
+    preload(cluster, node, &node.data);
+    for file in files(&node.data).iter().map(|it| fs::metadata(it).unwrap()) {
+        fs::write(notes(&node.data).join(file.ino().to_string()), file.len().to_ne_bytes())
+            .unwrap();
+    }
+    node.start().unwrap();
+}
+
+/// Kills the member, whose next start will have the library.
+fn preload(cluster: &Cluster, member: &Process, data: &Path) {
     fs::create_dir(notes(data)).unwrap();
     let preload = format!("LD_PRELOAD={}", library(cluster).display());
     let prefix = ["env".to_owned(), preload, format!("SYNCS={}", notes(data).display())];
     member.edit_argv(|argv| drop(argv.splice(..0, prefix)));
     member.kill();
-    wipe([member], data).and_then(|()| member.start()).unwrap();
 }
 
 pub(super) fn set_failing(node: &Node, failing: bool) {
@@ -60,6 +76,12 @@ pub(super) fn set_hanging_for(data: &Path, dir: Option<&Path>) {
 
 pub(super) fn slow_down(node: &Node, milliseconds: usize) {
     fs::write(notes(&node.data).join("slow"), vec![0; milliseconds]).unwrap();
+}
+
+/// Has the node die after so many more steps of its snapshots, or after so many removals of attachments.
+pub(super) fn cut_after(node: &Node, steps: usize, only_removals: bool) {
+    let name = if only_removals { "cut-removal" } else { "cut" };
+    inforce_files::write(&notes(&node.data).join(name), vec![0; steps]).unwrap();
 }
 
 /// Cuts each of a dead member's files back to what was synced, and returns how many bytes went.

@@ -76,7 +76,7 @@ fn they_reach_another_node_in_pieces_of_any_size_and_a_backup_as_one_file() {
         let other = TempDir::new().unwrap();
         let other = open(other.path());
         let mut draft = other.draft().unwrap().expecting(snapshot.listed()).unwrap();
-        for offset in (0..snapshot.size().whole).step_by(piece) {
+        for offset in (0..snapshot.size()).step_by(piece) {
             let mut bytes = snapshot.bytes(offset, piece as u64).unwrap();
             bytes[0] ^= u8::from(flipped == Some(offset));
             draft.write_all(&bytes).unwrap();

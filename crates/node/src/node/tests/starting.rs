@@ -54,6 +54,8 @@ async fn so_does_the_breaking_of_the_glass() {
     const TOKEN: &str = "0123456789abcdef0123456789abcdef0123456789abcdef";
     let cluster = Cluster::start(3).await;
     let node = &cluster.nodes[0];
+    // Or it would leave the request to the others in any case.
+    eventually(async || node.writer.has_been_current()).await;
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, TOKEN).unwrap();
     let access = Access {

@@ -35,6 +35,13 @@ async fn turn() {
 }
 
 impl Simulated {
+    fn start_copy(&mut self, history: HistoryId, snapshot: crate::disk::Header) {
+        self.copy = Contents::default();
+        self.copy.edit(Edit::Join(history));
+        snapshot.last.into_iter().for_each(|last| self.copy.edit(Edit::Purge(last)));
+        self.copy.set_snapshot(snapshot);
+    }
+
     /// A peer is read at one moment, and its answer used at a later one.
     async fn call<T>(
         &self,
@@ -120,11 +127,15 @@ impl World for Simulated {
             (log.history() == Some(history)).then(|| (log.snapshot().clone(), log.term()))
         };
         let Some((snapshot, term)) = self.call(peer.name, read).await else { return Ok(None) };
-        self.copy = Contents::default();
-        self.copy.edit(Edit::Join(history));
-        snapshot.last.into_iter().for_each(|last| self.copy.edit(Edit::Purge(last)));
-        self.copy.set_snapshot(snapshot);
+        self.start_copy(history, snapshot);
         Ok(Some(term))
+    }
+
+    async fn begin_copy_of_own(&mut self) -> io::Result<()> {
+        let (history, snapshot) = self.read(Side::Own, |it| (it.history(), it.snapshot().clone()));
+        self.start_copy(history.unwrap(), snapshot);
+        turn().await;
+        Ok(())
     }
 
     async fn swap_in_copy(&mut self) -> io::Result<()> {
