@@ -62,11 +62,6 @@ impl Links {
         self.slots.iter().map(|slot| &slot.upstream)
     }
 
-    /// Whether some relay has no open link.
-    pub(crate) fn has_gaps(&self) -> bool {
-        self.slots.iter().any(|slot| !slot.is_open())
-    }
-
     /// Sleeps for up to `timeout`, and reads once from each link that has something. Returns whether
     /// the inbox has been rung.
     pub(crate) fn wait(&mut self, timeout: Duration) -> io::Result<bool> {

@@ -6,6 +6,8 @@ mod holds;
 mod partials;
 mod replica;
 
-pub use effect::{Effect, Motive, Move, Reload};
+pub use effect::{Effect, Reload};
 pub use holds::Closing;
 pub use replica::{Replica, Settings};
+
+pub use crate::policy::home::{Motive, Move};

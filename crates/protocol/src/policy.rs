@@ -5,7 +5,6 @@
 //! the simulation shows by [overruling](Overrule) it at random.
 
 pub(crate) mod beat;
-pub(crate) mod contact;
 mod delay;
 pub(crate) mod due;
 pub(crate) mod home;

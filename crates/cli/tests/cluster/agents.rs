@@ -211,7 +211,13 @@ async fn a_server_that_is_cut_off_in_either_direction_is_never_stale() {
         cluster.network.set_to("server-1", deaf);
         cluster.network.set_from("server-1", mute);
         cluster.write([ana.clone().revoke()]).await;
-        assert_eq!(worker.check(&ana).await, Refused, "to it {deaf:?}, from it {mute:?}");
+        let mut answer = worker.check(&ana).await;
+        // One that still hears may have been sent a last lease together with the revocation.
+        if answer == Deny && matches!(deaf, Flow::Open) {
+            tokio::time::sleep(inforce_protocol::LeaseLength::DEFAULT.get()).await;
+            answer = worker.check(&ana).await;
+        }
+        assert_eq!(answer, Refused, "to it {deaf:?}, from it {mute:?}");
         cluster.network.heal();
         assert_eq!(worker.check_waiting(&ana).await, Deny);
     }

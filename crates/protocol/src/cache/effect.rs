@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use super::Move;
 use crate::{Moment, Position, Reason, RelayId, Sections, ToRelay, WallTime};
 
 /// One step for the driver. **The order is the protocol:** finish each effect before starting the
@@ -32,41 +33,12 @@ pub enum Effect {
     Tell(RelayId, ToRelay),
     /// The link to this relay seems dead: replace it.
     Redial(RelayId),
+    /// No relay serves: dial those that have no link, without waiting out a backoff.
+    DialAtOnce,
     /// Log this.
     Moved(Move),
     /// The incarnation has left because its state is of no more use. Start another from a snapshot.
     Reload(Reload),
-}
-
-/// A cache has had its first lease from a new home.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Move {
-    /// The last home that served it.
-    pub from: RelayId,
-    /// Why it looked for another.
-    pub motive: Motive,
-    /// How long ago that was.
-    pub took: std::time::Duration,
-}
-
-/// Why a cache looks for another home.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Motive {
-    /// The link to its home has ended.
-    #[error("the link closed")]
-    Closed,
-    /// A grant has not come in time.
-    #[error("a lease was overdue")]
-    Overdue,
-    /// Its home has more of the log, and sends none.
-    #[error("it sent no changes")]
-    Starved,
-    /// Its home has said that it is not ready.
-    #[error("it was stopping, slow or short of leases")]
-    Unready,
-    /// There is nothing wrong with its home.
-    #[error("another was preferred")]
-    Preference,
 }
 
 /// Why a cache must start again from a snapshot.

@@ -97,8 +97,8 @@ pub(super) fn distance_of_cache(least: Duration) -> Duration {
 }
 
 /// What a cache asks for. Only a relay of release 0.3 heeds it.
-pub(crate) fn asked_by_cache(distance: Duration, lateness: Duration) -> Duration {
-    needed_by_cache(least_for_cache(distance), 2 * lateness).max(SHORTEST_LEASE)
+pub(crate) fn asked_by_cache(distance: Duration) -> Duration {
+    needed_by_cache(least_for_cache(distance), Duration::ZERO).max(SHORTEST_LEASE)
 }
 
 /// A vote on the fleet's usual lease, for a server that needs at `least` this much, and this `slack`.
@@ -215,25 +215,5 @@ impl Lengths {
     pub(super) fn next_turn(&self, length: Duration, is_fixed: bool) -> Duration {
         let turns = if is_fixed { 2 } else { 1 };
         ((length / 4).max(HEARTBEAT) / turns).min(DEFAULT_LONGEST_LEASE).max(self.cycle)
-    }
-}
-
-/// The longest that a renewal has lately been held up.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Lateness {
-    peak: Duration,
-    at: Moment,
-}
-
-impl Lateness {
-    pub(crate) fn observe(&mut self, now: Moment, late_by: Duration, distance: Duration) {
-        if late_by <= DEFAULT_LONGEST_LEASE + distance && late_by > self.get(now) {
-            *self = Self { peak: late_by, at: now };
-        }
-    }
-
-    pub(crate) fn get(&self, now: Moment) -> Duration {
-        let left = (10 * LATELY).saturating_sub(now.since(self.at));
-        self.peak.mul_f64(left.div_duration_f64(10 * LATELY))
     }
 }

@@ -66,10 +66,11 @@ fn a_slow_request_or_reply_on_either_level_makes_the_clock_neither_early_nor_lat
             _ => to == relay && from != CACHE,
         };
         world.hold(move |from, to, _| slow(from, to));
-        world.run(2 * SLOW);
+        world.run(SLOW);
+        let old = world.held.len();
+        world.run(SLOW);
         // Only the oldest, so that no quicker one puts the clock right.
-        let stale = world
-            .held
+        let stale = world.held[..old]
             .iter()
             .filter(|it| {
                 slow(it.0, it.1) && ![it.0, it.1].iter().any(|it| matches!(it, At::Relay(0..3)))

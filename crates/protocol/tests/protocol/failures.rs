@@ -40,6 +40,7 @@ fn when_a_node_dies_with_its_relay_no_check_waits_and_writes_wait_once() {
         assert_eq!((world.in_force.census.caches, world.in_force.census.fenced), (12, 0));
         world.release();
         assert!(world.keep_writing(ms(5), ms(6_000)) <= ms(12));
+        assert!(world.keep_writing(ms(50), ms(14_000)) <= ms(12));
         assert_eq!(world.longest_lapse(0..12), Duration::ZERO);
         assert_eq!(world.home(0), dead, "it returns to its first choice");
     }
@@ -106,17 +107,18 @@ fn few_caches_of_a_large_site_dial_the_nodes_while_those_have_no_majority() {
         let site = world.add_site(2, distance);
         world.add_caches(200, &site);
         world.settle_for(ms(8_000));
-        let most_dialing = |world: &mut World, steps| {
-            let dialing = |_| {
-                world.run(ms(20));
-                world.caches.iter().filter(|it| it.replica.wants_nodes()).count()
+        let most_dials = |world: &mut World, seconds| {
+            let dials = |_| {
+                world.dials.clear();
+                world.run(ms(1_000));
+                world.dials.iter().filter(|it| matches!(it.0.0, At::Cache(_))).map(|it| it.1).sum()
             };
-            (0..steps).map(dialing).max().unwrap()
+            (0..seconds).map(dials).max().unwrap_or(0u64)
         };
         world.freeze([At::Node(0), At::Relay(0), At::Node(1), At::Relay(1)]);
-        let during = most_dialing(&mut world, 400);
+        let during = most_dials(&mut world, 8);
         world.release();
-        let after = most_dialing(&mut world, 150);
+        let after = most_dials(&mut world, 3);
         assert!((1..=32).contains(&during) && after <= 32, "{during}, {after} at {distance:?}");
         assert!((0..200).all(|cache| world.check(cache).is_some()));
     }
@@ -134,7 +136,7 @@ fn large_site_with_its_relays_cut_off() -> World {
 }
 
 #[test]
-fn a_large_site_whose_relays_alone_are_cut_off_moves_to_the_nodes_in_shifts() {
+fn a_large_site_whose_relays_alone_are_cut_off_moves_to_the_nodes_and_links_to_all() {
     let mut world = large_site_with_its_relays_cut_off();
     world.run(ms(21_000));
     assert!((0..48).all(|cache| world.check(cache).is_some() && world.home(cache) < 3));
@@ -143,7 +145,7 @@ fn a_large_site_whose_relays_alone_are_cut_off_moves_to_the_nodes_in_shifts() {
         let replica = &mut world.caches[cache].replica;
         replica.disconnected(world.now, home);
         replica.tick(world.now);
-        assert!(replica.wants_nodes(), "a cache that loses its node keeps the others");
+        assert_eq!(replica.lifelines().count(), 2, "a cache that loses its node keeps the others");
     }
 }
 

@@ -60,7 +60,8 @@ fn one_servers_many_lagging_caches_have_one_vote_and_do_not_set_the_fleets_pace(
         world.caches[rogue].apply_takes = ms(1_500);
     }
     world.settle();
-    assert!(world.keep_writing(ms(10), ms(1_000)) <= DEFAULT_LONGEST_LEASE + FALLS_DUE);
+    let wait = world.keep_writing(ms(10), ms(1_000));
+    assert!(wait <= DEFAULT_LONGEST_LEASE + FALLS_DUE, "{wait:?}");
     assert!(world.keep_writing(ms(10), ms(4_000)) <= PROMPT);
     assert_eq!(world.longest_lapse(0..9), Duration::ZERO);
 }

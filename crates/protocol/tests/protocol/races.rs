@@ -7,7 +7,7 @@ use std::time::Duration;
 use inforce_protocol::cache::{Effect, Replica, Settings};
 use inforce_protocol::{FromNode, FromRelay, MAX_LEASE, ToNode, ToRelay};
 
-use crate::world::{At, Message, World, fixed, ms, roster};
+use crate::world::{At, HOP, Message, World, fixed, ms, roster};
 
 const CACHE: At = At::Cache(0);
 
@@ -300,6 +300,8 @@ fn a_reverted_relay_has_a_record_of_every_lease_that_its_nonces_back() {
     // The cache's earlier leases run out, and it asks once more.
     world.hold(|from, _, _| from == CACHE);
     world.run(ms(700));
+    world.tell_cache(0, |replica, _| replica.hurry());
+    world.run(HOP);
     world.hold(move |from, to, it| from == CACHE || to == here && is_grant(it));
     deliver_held(&mut world, |from, to, _| (from, to) == (CACHE, here));
     world.run(ms(6));

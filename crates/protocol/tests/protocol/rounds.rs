@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use inforce_protocol::cache::Settings;
-use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, FromRelay, Grant, HOST_SKEW, Round};
+use inforce_protocol::{
+    ClockTrust, DEFAULT_LONGEST_LEASE, FromRelay, Grant, HOST_SKEW, Round, ToRelay, Want,
+};
 
 use crate::races::{behind_one_relay, deliver_held};
 use crate::world::{At, HOP, Message, PROMPT, World, fixed, ms};
@@ -172,14 +174,16 @@ fn a_hold_ends_the_confirmation() {
 }
 
 #[test]
-fn a_confirmation_delays_no_write() {
+fn a_confirmation_for_a_cache_of_the_last_release_delays_no_write() {
     let (mut world, relay) = behind_one_relay(3, true, with_clock(ClockTrust::None));
     world.hold(|from, _, _| from == CACHE);
     world.run(ms(200));
     world.held.clear();
     begin(&mut world, 0, 1, 1);
     world.run(HOP);
-    let (from, to, confirmation) = world.held.pop().unwrap();
+    let (from, to, mut confirmation) = world.held.pop().unwrap();
+    let Message::ToRelay(ToRelay::Request(request)) = &mut confirmation else { unreachable!() };
+    request.want = Want::Confirmation;
     world.freeze([CACHE]);
     world.run(ms(400));
     assert_eq!(to, At::Relay(relay));

@@ -167,6 +167,8 @@ fn a_lease_counts_from_the_readings_before_its_request() {
     let mut site = Site::near();
     site.world.hold(|_, to, _| to == CACHE);
     site.rounds(ms(300), &ALL);
+    site.world.tell_cache(0, |replica, _| replica.hurry());
+    site.world.run(ms(2));
     site.pause_in_pieces(ms(500));
     assert!(deliver_held(&mut site.world, |_, to, _| to == CACHE) > 0);
     assert!(site.left() > ms(100), "the server's own clock leaves it some lease");

@@ -326,7 +326,7 @@ impl<I: Index> Process<I> {
             }
             Effect::SetDeadline(deadline) => self.set_deadline(env, host, deadline)?,
             Effect::SetConfirmed(round) => self.rounds.confirm(env, host, &self.region, round)?,
-            Effect::Explain(_) | Effect::SetOverdue(_) | Effect::Moved(_) => {}
+            Effect::Explain(_) | Effect::SetOverdue(_) | Effect::Moved(_) | Effect::DialAtOnce => {}
             Effect::Close => self.region.set_deadline(Moment::ZERO),
             Effect::Tell(relay, message) => {
                 let relay = RelayAt::of(relay);

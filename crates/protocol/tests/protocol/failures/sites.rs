@@ -1,5 +1,9 @@
 //! What the failure of all its relays, or of its line, costs a site and those who wait for it.
 
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
 use inforce_protocol::{DEFAULT_LONGEST_LEASE, FromRelay, GRACE_PERIOD, Round, Standing};
 
 use crate::world::{At, Message, ONE, World, ms};
@@ -47,7 +51,9 @@ fn a_site_of_any_size_refuses_nothing_when_its_relays_lose_the_nodes() {
             world.keep_writing(ms(50), ms(6_000));
             let lapse = world.longest_lapse(0..servers);
             let case = format!("{servers} servers at {round_trip}, {trusts_clock}");
-            assert!(lapse < ms(120 + 2 * round_trip), "{lapse:?} for {case}");
+            // A large site first gives the nodes time, in case they are only slow.
+            let most = ms(120 + 2 * round_trip).max(if servers > 16 { ms(450) } else { ms(0) });
+            assert!(lapse < most, "{lapse:?} for {case}");
         }
     }
 }
@@ -67,11 +73,51 @@ fn a_large_site_that_has_turned_to_the_nodes_outlives_one_of_those() {
 fn a_large_site_replaces_its_links_to_a_dead_node_before_it_needs_them() {
     let (mut world, _) = site_of(100, 20, true);
     world.freeze_machine(0);
-    world.run(ms(9_000));
-    cut_relays_from_nodes(&mut world);
+    world.run(ms(29_000));
+    freeze_relays(&mut world);
     world.run(ms(3_000));
     let lapse = world.longest_lapse(0..100);
     assert!(lapse < ms(160), "{lapse:?}");
+}
+
+/// How many messages the nodes' relays are sent by the site's caches in `span`, and how often those move.
+fn load_on_nodes(
+    world: &mut World,
+    span: Duration,
+    mut each_10_ms: impl FnMut(&mut World, u128),
+) -> [u64; 2] {
+    let sent = Rc::new(Cell::new(0));
+    let counted = Rc::clone(&sent);
+    world.hold(move |from, to, _| {
+        counted
+            .set(counted.get() + u64::from(matches!((from, to), (At::Cache(_), At::Relay(0..3)))));
+        false
+    });
+    let homes = |world: &World| Vec::from_iter(world.caches.iter().map(|it| it.replica.home()));
+    let mut moves = 0;
+    for step in 0..span.as_millis() / 10 {
+        let before = homes(world);
+        each_10_ms(world, step);
+        world.run(ms(10));
+        moves += before.iter().zip(homes(world)).filter(|(was, is)| *was != is).count() as u64;
+    }
+    [sent.get(), moves]
+}
+
+#[test]
+fn a_large_site_stays_put_and_spares_the_nodes_while_those_keep_stalling() {
+    let (mut world, _) = site_of(200, 2, true);
+    let [calm, _] = load_on_nodes(&mut world, ms(5_000), |_, _| ());
+    assert!(calm <= 5 * 40, "{calm} messages in 5 s");
+    let [sent, moves] = load_on_nodes(&mut world, ms(5_000), |world, step| match step % 25 {
+        0 => (0..3).for_each(|node| world.freeze_machine(node)),
+        20 => (0..3)
+            .flat_map(|it| [At::Node(it), At::Relay(it)])
+            .for_each(|it| world.release_member(it)),
+        _ => {}
+    });
+    assert!(sent <= 5 * 40 && moves <= 5 * 200, "{sent} messages and {moves} moves in 5 s");
+    assert!(world.longest_lapse(0..200) < GRACE_PERIOD / 2);
 }
 
 fn freeze_relays(world: &mut World) {
@@ -106,9 +152,10 @@ fn a_very_distant_site_without_clocks_refuses_nothing_when_its_relays_fall_silen
 }
 
 #[test]
-#[should_panic(expected = "checks outwait the grace period")]
-fn known_issue_a_very_distant_site_without_clocks_refuses_when_its_relays_lose_the_nodes() {
-    confirm_as_relays_fail(500, cut_relays_from_nodes);
+fn nor_when_they_lose_the_nodes() {
+    for round_trip in [400, 500, 600, 700] {
+        confirm_as_relays_fail(round_trip, cut_relays_from_nodes);
+    }
 }
 
 #[test]
@@ -135,7 +182,7 @@ fn a_site_refuses_nothing_if_any_minority_of_nodes_fails_together_with_its_relay
                 let mut world = World::with(nodes, trusts_clock, DEFAULT_LONGEST_LEASE);
                 let site = world.add_site(2, ms(round_trip));
                 world.add_caches(servers, &site);
-                world.settle_for(ms(12_000));
+                world.settle_for(ms(16_000));
                 (0..nodes / 2).for_each(|node| world.freeze_machine(node));
                 world.run(ms(earlier));
                 fail(&mut world);

@@ -407,7 +407,7 @@ impl World {
                 CacheEffect::SetOverdue(clock) => cache.overdue = clock,
                 CacheEffect::Close => cache.deadline = Moment::ZERO,
                 CacheEffect::Reload(why) => cache.reload = Some(why),
-                CacheEffect::Explain(_) | CacheEffect::Moved(_) => {}
+                CacheEffect::Explain(_) | CacheEffect::Moved(_) | CacheEffect::DialAtOnce => {}
             }
         }
     }
