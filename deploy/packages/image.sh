@@ -29,7 +29,7 @@ umoci new --image "$image"
 umoci raw add-layer --image "$image" "$work/layer.tar"
 umoci config --image "$image" --config.user 7400:7400 --config.env PATH=/usr/bin \
     --config.entrypoint inforce --config.cmd --help \
-    $(seq -f --config.exposedports=%g/tcp 7400 7403) \
+    $(seq -f --config.exposedports=%g/tcp 7400 7403) --config.exposedports=7400/udp \
     --config.label "org.opencontainers.image.version=$version" \
     --config.label "org.opencontainers.image.revision=$(git rev-parse HEAD)"
 umoci gc --layout "$work/image"

@@ -168,7 +168,7 @@ def test_a_sidecar_enrols_once_its_account_is_listed_and_holds_only_its_scope(in
 
 def test_a_new_agent_follows_the_relays_of_its_site(installed):
     installed.shell(ADD_A_SITE)
-    for relay in installed.start("inforce", "inforce-relay", 2):
+    for relay in installed.start("inforce", "inforce-relay", 3):
         installed.await_ready(relay)
     installed.await_ready(*installed.start("inforce", "inforce-pool", 1))
 
@@ -178,11 +178,26 @@ def test_a_new_agent_follows_the_relays_of_its_site(installed):
     eventually("a cache follows a relay", lambda: "east" in sites())
 
 
+@pytest.mark.parametrize(
+    ("values", "complaint"),
+    [
+        ("site.name=west", "true or false"),
+        ("site.name=west,site.separateHosts=no", "true or false"),
+        ("site.name=west,site.separateHosts=true,site.relays=2", "needs 3 relays"),
+    ],
+)
+def test_a_new_site_must_say_whether_its_hosts_are_separate(values: str, complaint: str) -> None:
+    command = ["helm", "template", "inforce", CHART, "--set", f"authority=none,{values}"]
+    ran = subprocess.run(command, capture_output=True, text=True)
+    assert ran.returncode != 0 and complaint in ran.stderr, ran
+
+
 @pytest.mark.parametrize("option", ["machines.enabled", "hostClock"])
 def test_an_option_that_needs_privileges_is_valid_but_not_restricted(option):
     namespace = option.lower().replace(".", "-")
     create_restricted(namespace)
-    flags = ["-n", namespace, "--set", f"authority=none,site.name=east,{option}=true"]
+    values = f"authority=none,site.name=east,site.separateHosts=false,{option}=true"
+    flags = ["-n", namespace, "--set", values]
     manifests = subprocess.check_output(["helm", "template", "inforce", CHART, *flags], text=True)
     apply = [
         "kubectl",

@@ -23,6 +23,38 @@ pub struct Certificate {
     pub is_scoped: bool,
     /// Whether it has the name [`MAY_HOLD`].
     pub may_hold: bool,
+    /// What it says of a relay's host.
+    pub placement: Placement,
+}
+
+/// What the operator has said of a relay's host, by a DNS name beside its identity (Q1). Those names are
+/// not under `cache.inforce`, so neither a server nor a node's issuer can make that statement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Placement {
+    /// Nothing, so it is no witness.
+    #[default]
+    Unstated,
+    /// No other relay of its site is on the same physical host.
+    Separate,
+    /// It is part of a fleet on one machine, whose nodes are paused whenever it is. For as long as it
+    /// keeps to the loopback interface, it plays a witness on a machine of its own.
+    Pretended,
+}
+
+impl Placement {
+    /// The name that states it.
+    pub const fn dns_name(self) -> Option<&'static str> {
+        match self {
+            Self::Unstated => None,
+            Self::Separate => Some("separate-host.witness.inforce"),
+            Self::Pretended => Some("pretended-host.witness.inforce"),
+        }
+    }
+
+    /// What `name` states, if anything.
+    pub fn named(name: &str) -> Option<Self> {
+        [Self::Separate, Self::Pretended].into_iter().find(|it| it.dns_name() == Some(name))
+    }
 }
 
 /// A DNS name beside the identity, which says that its holder has been given a scope (O3).
@@ -52,7 +84,8 @@ impl Certificate {
         let issued_at = leaf.valid_dns_names().find_map(position);
         let is_scoped = leaf.valid_dns_names().any(|name| name == SCOPED_NAME);
         let may_hold = leaf.valid_dns_names().any(|name| name == MAY_HOLD);
-        Some(Self { id, holder, generation, issued_at, is_scoped, may_hold })
+        let placement = leaf.valid_dns_names().find_map(Placement::named).unwrap_or_default();
+        Some(Self { id, holder, generation, issued_at, is_scoped, may_hold, placement })
     }
 
     /// Its holder, as somebody who asks for the state. No other role may open a link for that.

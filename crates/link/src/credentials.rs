@@ -101,6 +101,11 @@ impl Credentials {
         Certificate::of(&self.certificate()).is_some_and(|it| it.may_hold)
     }
 
+    /// What that says of this relay's host.
+    pub fn placement(&self) -> crate::Placement {
+        Certificate::of(&self.certificate()).map(|it| it.placement).unwrap_or_default()
+    }
+
     /// Signs `hash` with the key that it would use now.
     pub fn sign(&self, hash: &[u8; 32]) -> io::Result<Signature> {
         Signature::make(&self.current().key, signature::CONTEXT, hash)

@@ -36,7 +36,7 @@ pub use authority::{
     Authority, AuthorityError, BACKDATED, ISSUER_FILE, ISSUER_KEY_FILE, Issued, Issuer, new_key,
 };
 pub use budget::FileBudget;
-pub use certificate::{Certificate, MAY_HOLD, SCOPED_NAME};
+pub use certificate::{Certificate, MAY_HOLD, Placement, SCOPED_NAME};
 pub use credentials::{
     BadSignature, CA_FILE, CERT_FILE, CRL_FILE, Credentials, CredentialsError, KEY_FILE,
     RevertDetector, Signature, Signers, Tenure, read_revoked,

@@ -40,6 +40,9 @@ pub struct Config {
     pub sites: usize,
     /// How many relays each site has.
     pub relays_per_site: usize,
+    /// Whether they witness the time, as if each had a host of its own. That is sound here, since the
+    /// nodes share their kernel, and so stand still whenever they do.
+    pub separate_hosts: bool,
     /// Appended to each of those relays' command lines.
     pub relay_args: Vec<String>,
     /// Whether their links to the nodes run through the [`Router`].
@@ -71,7 +74,8 @@ impl Config {
             router: None,
             proxied_nodes: false,
             sites: 0,
-            relays_per_site: 2,
+            relays_per_site: crate::usual_relays(false),
+            separate_hosts: false,
             relay_args: Vec::new(),
             proxied_relays: false,
             servers: 0,

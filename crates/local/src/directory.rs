@@ -88,8 +88,18 @@ impl Directory {
 
     /// Issues credentials anew at every start, so that a resumed fleet's have not expired.
     pub(crate) fn tls(&self, name: &str, identity: &Identity) -> Result<PathBuf> {
+        self.tls_stating(name, identity, identity.server().map(|_| MAY_HOLD))
+    }
+
+    /// The same, with this DNS name beside the identity.
+    pub(crate) fn tls_stating(
+        &self,
+        name: &str,
+        identity: &Identity,
+        statement: Option<&str>,
+    ) -> Result<PathBuf> {
         let tls = self.path.join("tls").join(name);
-        let names = Vec::from_iter(identity.server().map(|_| MAY_HOLD.to_owned()));
+        let names = Vec::from_iter(statement.map(str::to_owned));
         self.authority.issue_for_hosts(identity, &names, Authority::DEFAULT_LIFETIME, &tls)?;
         Ok(tls)
     }

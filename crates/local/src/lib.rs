@@ -22,7 +22,7 @@ pub use fleet::Fleet;
 pub use member::{Node, Relay, Server};
 pub use port::Port;
 pub use process::Process;
-pub use sites::site_name;
+pub use sites::{site_name, usual_relays};
 
 /// A note among an operator's credentials, by which a fleet tells the `init` that it runs that the
 /// authority is new. No old node can then exist, so that one `init` neither listens nor waits (H4).

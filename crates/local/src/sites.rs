@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use inforce_link::Identity;
+use inforce_link::{Identity, Placement};
 use inforce_protocol::SiteName;
 
 use crate::fleet::url;
@@ -12,6 +12,11 @@ use crate::{Fleet, Process, Relay};
 /// The name of a fleet's site, counting from 0.
 pub fn site_name(index: usize) -> SiteName {
     format!("site-{}", index + 1).parse().expect("a word and a number make a name")
+}
+
+/// How many relays a site has, unless somebody says otherwise.
+pub const fn usual_relays(separate_hosts: bool) -> usize {
+    if separate_hosts { inforce_protocol::witness::WITNESSES } else { 2 }
 }
 
 impl Fleet {
@@ -31,7 +36,9 @@ impl Fleet {
         let config = self.config();
         let mut directory = self.directory.lock();
         let name = format!("relay-{}", index + 1);
-        let tls = directory.tls(&name, &Identity::Relay { name: name.parse()?, site })?;
+        let identity = Identity::Relay { name: name.parse()?, site };
+        let statement = Placement::Pretended.dns_name().filter(|_| config.separate_hosts);
+        let tls = directory.tls_stating(&name, &identity, statement)?;
         let address = directory.link_port(&name)?;
         let http = directory.http_port(&name)?;
         let nodes = self.node_addresses();

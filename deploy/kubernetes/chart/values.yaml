@@ -31,7 +31,13 @@ nodes:
 # With a name, this Kubernetes cluster is a site, and has relays.
 site:
   name: ""
-  relays: 2
+  # Whether each relay has a physical host to itself. A new site must say true or false, as it did to
+  # `inforce setup`. With true, checks on virtual machines ask the relays for the time, not the nodes.
+  separateHosts: null
+  # The label that names a machine's physical host, if two machines can be guests of one.
+  hostLabel: kubernetes.io/hostname
+  # By default 3 on separate hosts, and otherwise 2.
+  relays: null
   resources:
     requests: {cpu: "2", memory: 4Gi}
 

@@ -12,7 +12,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use inforce_link::{Authority, CERT_FILE, Credentials, Identity, MAY_HOLD, SCOPED_NAME};
+use inforce_link::{Authority, CERT_FILE, Credentials, Identity, MAY_HOLD, Placement, SCOPED_NAME};
 use inforce_protocol::SiteName;
 use jiff::Timestamp;
 use serde::Serialize;
@@ -30,7 +30,8 @@ use crate::runtime::block_on;
 /// key.pem, and optionally crl.pem. The certificate needs one DNS name NAME.node.inforce,
 /// NAME.SITE.relay.inforce, NAME.cache.inforce or NAME.operator.inforce, and must allow client
 /// authentication; a node's, a relay's and that of an agent that shares, server authentication too.
-/// The further name holds.permitted.cache.inforce lets a server have holds.
+/// The further name holds.permitted.cache.inforce lets a server have holds, and
+/// separate-host.witness.inforce says that a relay shares its host with no other of its site.
 /// Running members notice changed files within 2 s.
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -66,6 +67,10 @@ pub(crate) enum Command {
         /// Let a cache have holds, for whose sessions a revocation waits.
         #[arg(long)]
         holds: bool,
+        /// Give your word that no other relay of its site is on this one's physical host, so that it
+        /// may witness the time for servers on virtual machines.
+        #[arg(long, requires = "site")]
+        separate_host: bool,
         #[command(flatten)]
         issuer: Issuer,
     },
@@ -155,12 +160,23 @@ pub(crate) fn run(command: Command, output: Output) -> Result<ExitCode> {
             Authority::create(&ca)?;
             output.show(&json!({"ca": ca}), format!("made an authority in {}", ca.display()))
         }
-        Command::Issue { role, name, site, out, mut hosts, scoped, holds, issuer } => {
+        Command::Issue {
+            role,
+            name,
+            site,
+            out,
+            mut hosts,
+            scoped,
+            holds,
+            separate_host,
+            issuer,
+        } => {
             if holds && !matches!(role, Role::Cache) {
                 return Err(anyhow!("only a cache can have holds").context(BadInput));
             }
             hosts.extend(scoped.then(|| SCOPED_NAME.to_owned()));
             hosts.extend(holds.then(|| MAY_HOLD.to_owned()));
+            hosts.extend(Placement::Separate.dns_name().filter(|_| separate_host).map(Into::into));
             issuer.issue(&identity(role, &name, site).context(BadInput)?, &hosts, &out, output)
         }
         Command::Renew { members, issuer } => members.iter().try_for_each(|tls| {
@@ -225,8 +241,9 @@ pub(super) fn hosts_of(der: &[u8]) -> Result<Vec<String>> {
     let (_, certificate) = x509_parser::parse_x509_certificate(der)?;
     let names = certificate.subject_alternative_name()?.into_iter();
     let hosts = names.flat_map(|it| &it.value.general_names).filter_map(|name| match *name {
-        GeneralName::DNSName(host) if host == SCOPED_NAME || !host.ends_with(".inforce") => {
-            Some(host.to_owned())
+        GeneralName::DNSName(host) => {
+            let is_statement = host == SCOPED_NAME || Placement::named(host).is_some();
+            (is_statement || !host.ends_with(".inforce")).then(|| host.to_owned())
         }
         GeneralName::IPAddress(bytes) => {
             let v4 = <[u8; 4]>::try_from(bytes).map(IpAddr::from);

@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use inforce_http::Endpoint;
-use inforce_link::{Dialer, NodeAddress};
+use inforce_link::{Dialer, NodeAddress, Placement};
 use inforce_relay::apart::Config;
 
+use crate::failure::BadInput;
 use crate::https::Https;
 use crate::member::{Granting, Member};
 use crate::output::Output;
@@ -35,6 +36,9 @@ pub(crate) struct Args {
     routes: Vec<NodeAddress>,
     #[command(flatten)]
     granting: Granting,
+    /// Refuse to start unless its certificate gives this answer to `inforce setup --separate-hosts`.
+    #[arg(long, value_name = "true|false")]
+    expect_separate_host: Option<bool>,
     /// The most threads that serve caches [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -66,9 +70,17 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
 }
 
 async fn serve(args: Args, cores: NonZeroUsize) -> Result<()> {
-    let Args { member, listen, nodes, routes, granting, threads, http, https } = args;
+    let Args { member, listen, nodes, routes, granting, threads, http, https, .. } = args;
     let stop = told_to_stop()?;
     let dialer = Dialer::new(member.credentials()?, routes);
+    let is_separate = dialer.credentials().placement() == Placement::Separate;
+    if args.expect_separate_host.is_some_and(|it| it != is_separate) {
+        let says = if is_separate { "says" } else { "does not say" };
+        let advice =
+            "give `inforce setup --separate-hosts` the same answer, and copy the certificate";
+        let error = anyhow!("its certificate {says} that it has a host to itself: {advice}");
+        return Err(error.context(BadInput));
+    }
     for endpoint in http.iter().chain([&Endpoint::Tcp(listen)]) {
         wait_for_port(endpoint).await;
     }

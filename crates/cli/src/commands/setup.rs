@@ -1,5 +1,6 @@
 //! `inforce setup`: the keys and settings of a deployment, laid out as its machines want them.
 
+mod hosts;
 mod sites;
 
 use std::fs;
@@ -8,11 +9,12 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use inforce_link::{Authority, CA_FILE, CERT_FILE, Credentials, Identity};
+use inforce_link::{Authority, CA_FILE, CERT_FILE, Credentials, Identity, Placement};
 use inforce_protocol::NodeName;
 use serde_json::json;
 use toml_edit::{Array, DocumentMut, value};
 
+use self::hosts::Answer;
 use self::sites::{Relay, SITES};
 use super::cert::{ensure_one_site, hosts_of};
 use crate::failure::BadInput;
@@ -49,7 +51,7 @@ const CHECKS_TOKEN: &str = "servers/checks.token";
 #[command(after_help = "Examples:
   inforce setup cluster node-{1..5}
   inforce setup cluster node-1=10.0.0.1 node-2=10.0.0.2 node-3=db7.example
-  inforce setup cluster node-{1..5} --relay=east/east-{1,2} --relay=west/west-{1,2}")]
+  inforce setup cluster node-{1..5} --relay=east/east-{1..3} --separate-hosts east=yes")]
 pub(crate) struct Args {
     /// Where to write. It will hold the authority's key and the root token.
     dir: PathBuf,
@@ -59,10 +61,17 @@ pub(crate) struct Args {
     /// Every relay of a site that is new or has changed.
     #[arg(long = "relay", value_name = "SITE/NAME[=HOST]")]
     relays: Vec<Relay>,
+    /// Whether each relay of a site has a physical host to itself. A new site needs an answer.
+    ///
+    /// With a yes, checks on that site's virtual machines ask two of its relays for the time, and do
+    /// not cross the line to the nodes. They can then be stale if a server and two of those relays are
+    /// ever paused together.
+    #[arg(long, value_name = "SITE=yes|no")]
+    separate_hosts: Vec<Answer>,
 }
 
 /// The machine of a node or a relay.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 struct Host {
     name: NodeName,
     host: String,
@@ -86,36 +95,58 @@ impl Host {
         if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
     }
 
+    fn tls(&self, dir: &Path) -> PathBuf {
+        dir.join(self.name.as_str()).join("tls")
+    }
+
     /// What a new certificate in `tls` must name, unless the one that is there will do. The old
     /// names stay, since one may be a load balancer's.
-    fn hosts_to_certify(&self, identity: &Identity, tls: &Path) -> Result<Option<Vec<String>>> {
+    fn hosts_to_certify(
+        &self,
+        identity: &Identity,
+        tls: &Path,
+        is_separate: Option<bool>,
+    ) -> Result<Option<Vec<String>>> {
+        let statement = Placement::Separate.dns_name().filter(|_| is_separate == Some(true));
         let host = self.host.parse().map_or(self.host.clone(), |ip: IpAddr| ip.to_string());
         if !tls.join(CERT_FILE).exists() {
-            return Ok(Some(vec![host]));
+            return Ok(Some([host].into_iter().chain(statement.map(Into::into)).collect()));
         }
         let old = Credentials::load(tls)?;
         if old.identity() != identity {
             return Err(anyhow!("{} is {} already", self.name, old.identity()).context(BadInput));
         }
         let mut hosts = hosts_of(&old.certificate())?;
-        if hosts.contains(&host) {
+        if is_separate.is_some_and(|it| it != (old.placement() == Placement::Separate)) {
+            hosts.retain(|it| Placement::named(it).is_none());
+            hosts.extend(statement.map(Into::into));
+            warn(format_args!(
+                "{} gets a new certificate: copy it there, and restart it",
+                self.name
+            ));
+        } else if hosts.contains(&host) {
             return Ok(None);
         }
-        warn(format_args!("{} gets a new certificate for {host}: copy it there", self.name));
-        hosts.push(host);
+        if !hosts.contains(&host) {
+            warn(format_args!("{} gets a new certificate for {host}: copy it there", self.name));
+            hosts.push(host);
+        }
         Ok(Some(hosts))
     }
 }
 
-pub(crate) fn run(Args { dir, nodes, relays }: Args, output: Output) -> Result<()> {
+pub(crate) fn run(Args { dir, nodes, relays, separate_hosts }: Args, output: Output) -> Result<()> {
     let dir = std::path::absolute(dir).context(BadInput)?;
-    write(&dir, &nodes, &relays).with_context(|| format!("cannot set up {}", dir.display()))?;
+    let failure = || format!("cannot set up {}", dir.display());
+    let known = sites::known(&dir).with_context(failure)?;
+    let stated = hosts::settle(&dir, &known, &relays, &separate_hosts).context(BadInput)?;
+    write(&dir, &nodes, &stated).with_context(failure)?;
     let config = dir.join(OPERATOR_SETTINGS);
     let text = format!("Wrote {}. Your own settings are {}.", dir.display(), config.display());
     output.show(&json!({"dir": dir, "config": config}), text)
 }
 
-fn write(dir: &Path, nodes: &[Host], relays: &[Relay]) -> Result<()> {
+fn write(dir: &Path, nodes: &[Host], relays: &[(Relay, Option<bool>)]) -> Result<()> {
     for kind in ["nodes", "relays", "servers", "upkeep"] {
         inforce_files::create_dir(&dir.join(kind))?;
     }
@@ -129,25 +160,34 @@ fn write(dir: &Path, nodes: &[Host], relays: &[Relay]) -> Result<()> {
     for (file, sample) in SETTINGS {
         name_nodes(&dir.join(file), sample, nodes)?;
     }
-    sites::write(dir, relays)?;
+    sites::write(dir, relays.iter().map(|(relay, _)| relay))?;
     name_nodes(&dir.join(OPERATOR_SETTINGS), &operator_sample(dir), nodes)
 }
 
-fn issue_missing_certificates(dir: &Path, nodes: &[Host], relays: &[Relay]) -> Result<()> {
+fn issue_missing_certificates(
+    dir: &Path,
+    nodes: &[Host],
+    relays: &[(Relay, Option<bool>)],
+) -> Result<()> {
     let ca = dir.join("ca");
     let authority = if ca.exists() { Authority::open(&ca) } else { Authority::create(&ca) }?;
     let lifetime = Authority::DEFAULT_LIFETIME;
     if !dir.join("operator").join(CERT_FILE).exists() {
         authority.issue(&"admin.operator.inforce".parse()?, lifetime, &dir.join("operator"))?;
     }
-    let mut members = Vec::from_iter(nodes.iter().map(|node| (node, Identity::Node(node.name))));
-    for &Relay { site, ref host } in relays {
-        members.push((host, Identity::Relay { name: host.name.as_str().parse()?, site }));
+    let mut members =
+        Vec::from_iter(nodes.iter().map(|node| (node, Identity::Node(node.name), None)));
+    for &(Relay { site, ref host }, is_separate) in relays {
+        members.push((
+            host,
+            Identity::Relay { name: host.name.as_str().parse()?, site },
+            is_separate,
+        ));
     }
-    for (host, identity) in members {
-        let tls = dir.join(host.name.as_str()).join("tls");
+    for (host, identity, is_separate) in members {
+        let tls = host.tls(dir);
         ensure_one_site(&authority, &identity)?;
-        if let Some(hosts) = host.hosts_to_certify(&identity, &tls)? {
+        if let Some(hosts) = host.hosts_to_certify(&identity, &tls, is_separate)? {
             authority.issue_for_hosts(&identity, &hosts, lifetime, &tls)?;
         }
     }

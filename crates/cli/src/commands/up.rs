@@ -8,8 +8,8 @@ use std::fs;
 use std::path::PathBuf;
 use std::pin::pin;
 
-use anyhow::{Context, Result, anyhow};
-use inforce_local::{ClusterFile, Config, Fleet, Process, ServerConfig};
+use anyhow::{Context, Result, anyhow, ensure};
+use inforce_local::{ClusterFile, Config, Fleet, Process, ServerConfig, usual_relays};
 use inforce_protocol::{ClockSetting, LeaseLength};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -53,6 +53,10 @@ pub(crate) struct Args {
     /// Sites of 2 relays each, among which the servers are dealt [default: none, or as before]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..=MAX_SITES))]
     sites: Option<u16>,
+    /// Give each site 3 relays that count as being on separate hosts, and so witness the time for
+    /// servers with `--clock none` [default: as before]
+    #[arg(long)]
+    separate_hosts: bool,
     /// Fix the length of leases [default: it adapts; or as before]
     #[arg(long, value_name = "TIME", value_parser = lease_length)]
     lease: Option<LeaseLength>,
@@ -74,6 +78,8 @@ struct Shape {
     servers: u16,
     #[serde(default)]
     sites: u16,
+    #[serde(default)]
+    separate_hosts: bool,
     lease: Option<LeaseLength>,
     /// Importing one of these again would grant what has since been revoked.
     imported: Vec<String>,
@@ -106,6 +112,8 @@ async fn start(args: &Args, source: Option<Source>) -> Result<Fleet> {
     let fleet = Fleet::start(Config {
         nodes: shape.nodes.into(),
         sites: shape.sites.into(),
+        relays_per_site: usual_relays(shape.separate_hosts),
+        separate_hosts: shape.separate_hosts,
         clock: Some(args.clock),
         server: ServerConfig { lease: shape.lease, ..ServerConfig::default() },
         ..Config::new(std::env::current_exe()?, &args.dir)
@@ -135,13 +143,23 @@ impl Shape {
             Ok(text) => serde_json::from_slice(&text).context(path.display().to_string())?,
             Err(_) => {
                 let servers = if args.demo { 12 } else { 4 };
-                Self { nodes: 3, servers, sites: 0, lease: None, imported: vec![] }
+                Self {
+                    nodes: 3,
+                    servers,
+                    sites: 0,
+                    separate_hosts: false,
+                    lease: None,
+                    imported: vec![],
+                }
             }
         };
+        let sites = args.sites.unwrap_or(before.sites);
+        ensure!(sites > 0 || !args.separate_hosts, "--separate-hosts needs --sites");
         Ok(Self {
             nodes: args.nodes.unwrap_or(before.nodes),
             servers: args.servers.unwrap_or(before.servers),
-            sites: args.sites.unwrap_or(before.sites),
+            sites,
+            separate_hosts: args.separate_hosts || before.separate_hosts,
             lease: args.lease.or(before.lease),
             imported: before.imported,
         })

@@ -3,6 +3,7 @@
 use std::time::Duration;
 use std::{env, fs};
 
+use inforce_link::{Credentials, Placement};
 use tempfile::TempDir;
 use tokio::process::Command;
 
@@ -154,11 +155,11 @@ async fn a_sites_settings_follow_the_common_ones_and_outlast_a_run_that_does_not
     let home = TempDir::new().unwrap();
     let setup = async |line| inforce(&format!("setup . {line}")).within(home.path()).run().await;
     let read = |file| fs::read_to_string(home.path().join(file)).unwrap();
-    setup("a --relay east/e1 --relay east/e2=10.1.0.2").await.succeeded();
+    setup("a --relay east/e1 --relay east/e2=10.1.0.2 --separate-hosts east=no").await.succeeded();
     let edited = read("servers/server.toml").replace("10s", "7s");
     fs::write(home.path().join("servers/server.toml"), edited).unwrap();
 
-    setup("a b --relay west/w1").await.succeeded();
+    setup("a b --relay west/w1 --separate-hosts west=no").await.succeeded();
     let east: toml::Table = read("sites/east/server.toml").parse().unwrap();
     assert_eq!(east["site"].as_str(), Some("east"));
     assert_eq!(east["relay"], vec!["e1=e1:7400", "e2=10.1.0.2:7400"].into());
@@ -167,6 +168,41 @@ async fn a_sites_settings_follow_the_common_ones_and_outlast_a_run_that_does_not
     assert!(read("relays/relay.toml").contains("b=b:7400"));
     setup("a b --relay west/e1").await.ended(2, "the site east has a relay e1");
     setup("a b --relay west/a").await.ended(2, "a is a.node.inforce already");
+}
+
+#[tokio::test]
+async fn only_a_yes_makes_a_sites_relays_witnesses_and_a_new_site_or_witness_needs_an_answer() {
+    let home = TempDir::new().unwrap();
+    let run = async |line: &str| inforce(line).within(home.path()).run().await;
+    let setup = async |line| run(&format!("setup . a {line}")).await;
+    let witnesses = || {
+        let placement = |name| Credentials::load(home.path().join(name)).map(|it| it.placement());
+        let all = ["e1/tls", "e2/tls", "e3/tls", "e4/tls"];
+        all.into_iter().filter(|it| placement(it).is_ok_and(|it| it == Placement::Separate)).count()
+    };
+    let question = "--separate-hosts east=yes or east=no";
+    setup("--relay east/e1").await.ended(2, question);
+    setup("--relay east/e1 --separate-hosts east=maybe").await.ended(2, "yes or no");
+    setup("--relay east/e1 --separate-hosts east=yes").await.ended(2, "needs 3 relays");
+    setup("--separate-hosts west=no").await.ended(2, "no site west");
+    let crowded = "--relay east/e1=h --relay east/e2=h --relay east/e3 --separate-hosts east=yes";
+    setup(crowded).await.ended(2, "the same host");
+    assert_eq!(fs::read_dir(home.path()).unwrap().count(), 0);
+
+    setup("--relay east/e1 --relay east/e2=::2 --separate-hosts east=no").await.succeeded();
+    setup("--relay east/e1 --relay east/e2=::2 --relay east/e3").await.succeeded();
+    assert_eq!(witnesses(), 0);
+    setup("--separate-hosts east=yes").await.ended(0, "e3 gets a new certificate");
+    setup("--relay east/e1 --relay east/e2=::2 --relay east/e3").await.succeeded();
+    run("cert renew e1/tls --ca ca").await.succeeded();
+    assert_eq!(witnesses(), 3);
+    let relay = "relay --tls e1/tls --listen 127.0.0.1:0 --node a=127.0.0.1:1";
+    run(&format!("{relay} --expect-separate-host false")).await.ended(2, "the same answer");
+
+    setup("--relay east/e1 --relay east/e3 --relay east/e4").await.ended(2, question);
+    setup("--relay east/e1 --relay east/e2=moved --relay east/e3").await.ended(2, question);
+    setup("--separate-hosts east=no").await.succeeded();
+    assert_eq!(witnesses(), 0);
 }
 
 #[tokio::test]

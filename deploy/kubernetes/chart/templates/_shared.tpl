@@ -9,6 +9,10 @@
 {{- join "," $all }}
 {{- end }}
 
+{{- define "relayCount" -}}
+{{- .Values.site.relays | default (ternary 3 2 (eq (toString .Values.site.separateHosts) "true")) }}
+{{- end }}
+
 {{- define "nodes" -}}
 {{- $own := include "members" (dict "root" . "name" "node" "service" "nodes" "count" .Values.nodes.replicas) }}
 {{- join "," .Values.nodes.addresses | default $own | required "with no nodes here, give nodes.addresses" }}
@@ -54,20 +58,21 @@ securityContext:
   {{- end }}
 {{- end }}
 
-{{/* Keeps the pods of this app on different machines, and in different zones if it can. */}}
+{{/* Keeps the pods of this app on different machines, and in different zones if it can. Takes the
+app, and perhaps the label that names a host. */}}
 {{- define "apart" -}}
 affinity:
   podAntiAffinity:
     requiredDuringSchedulingIgnoredDuringExecution:
-      - topologyKey: kubernetes.io/hostname
+      - topologyKey: {{ .hostLabel | default "kubernetes.io/hostname" }}
         labelSelector:
-          matchLabels: {app: {{ . }}}
+          matchLabels: {app: {{ .app }}}
 topologySpreadConstraints:
   - topologyKey: topology.kubernetes.io/zone
     maxSkew: 1
     whenUnsatisfiable: ScheduleAnyway
     labelSelector:
-      matchLabels: {app: {{ . }}}
+      matchLabels: {app: {{ .app }}}
 {{- end }}
 
 {{/* Lets a drain take one pod of this app at a time. */}}

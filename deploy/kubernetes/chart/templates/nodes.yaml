@@ -70,7 +70,7 @@ spec:
     spec:
       serviceAccountName: node
       {{- include "pod" . | nindent 6 }}
-      {{- include "apart" "inforce-node" | nindent 6 }}
+      {{- include "apart" (dict "app" "inforce-node") | nindent 6 }}
       containers:
         - name: node
           {{- include "container" (dict "root" . "own" .Values.nodes) | nindent 10 }}

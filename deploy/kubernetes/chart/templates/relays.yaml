@@ -1,4 +1,14 @@
 {{- if .Values.site.name }}
+{{- $answer := .Values.site.separateHosts }}
+{{- $isAnswered := kindIs "bool" $answer }}
+{{- $isNew := not (lookup "apps/v1" "StatefulSet" .Release.Namespace .Values.site.name) }}
+{{- if and (not $isAnswered) (or $isNew (not (kindIs "invalid" $answer))) }}
+{{- fail "does each of the site's relays have a physical host to itself? Set site.separateHosts to true or false, as you answered `inforce setup`" }}
+{{- end }}
+{{- $relays := include "relayCount" . }}
+{{- if and $answer (lt (int $relays) 3) }}
+{{- fail "site.separateHosts needs 3 relays: set site.relays" }}
+{{- end }}
 {{ include "headless" (dict "name" "relays" "app" "inforce-relay") }}
 ---
 {{ include "budget" "inforce-relay" }}
@@ -9,7 +19,7 @@ metadata:
   # No two relays of a fleet may share a name.
   name: {{ .Values.site.name }}
 spec:
-  replicas: {{ .Values.site.relays }}
+  replicas: {{ $relays }}
   serviceName: relays
   podManagementPolicy: Parallel
   # Time for every cache to link to the returning relay before the next one goes.
@@ -22,7 +32,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       {{- include "pod" . | nindent 6 }}
-      {{- include "apart" "inforce-relay" | nindent 6 }}
+      {{- include "apart" (dict "app" "inforce-relay" "hostLabel" .Values.site.hostLabel) | nindent 6 }}
       containers:
         - name: relay
           {{- include "container" (dict "root" . "own" .Values.site) | nindent 10 }}
@@ -31,6 +41,9 @@ spec:
             - --json
             - --clock={{ .Values.clock }}
             - --tls=/etc/inforce/tls/$(POD)
+            {{- if $isAnswered }}
+            - --expect-separate-host={{ $answer }}
+            {{- end }}
             - --listen=0.0.0.0:7400
             - --node={{ include "nodes" . }}
             - --http=0.0.0.0:7401
@@ -46,5 +59,5 @@ spec:
           volumeMounts:
             - {name: tls, mountPath: /etc/inforce/tls, readOnly: true}
       volumes:
-        {{- include "credentials" (dict "name" .Values.site.name "count" .Values.site.relays "files" (list "cert" "key")) | nindent 8 }}
+        {{- include "credentials" (dict "name" .Values.site.name "count" $relays "files" (list "cert" "key")) | nindent 8 }}
 {{- end }}

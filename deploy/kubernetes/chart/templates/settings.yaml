@@ -23,7 +23,7 @@ data:
     node = {{ include "nodes" $ | splitList "," | toJson }}
     {{- with $.Values.site.name }}
     site = {{ quote . }}
-    relay = {{ include "members" (dict "root" $ "name" . "service" "relays" "count" $.Values.site.relays) | splitList "," | toJson }}
+    relay = {{ include "members" (dict "root" $ "name" . "service" "relays" "count" (include "relayCount" $)) | splitList "," | toJson }}
     {{- end }}
     enrol-url = {{ $urls | default (list (printf "https://api.%s.svc" $.Release.Namespace)) | toJson }}
     enrol-ca-file = "/etc/inforce/settings/ca.pem"

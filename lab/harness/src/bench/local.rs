@@ -124,6 +124,7 @@ async fn start_fleet(
         nodes: args.nodes,
         sites: geography.sites,
         relays_per_site: geography.relays,
+        separate_hosts: geography.separate_hosts,
         longest_lease: build.longest_lease(size.lease.map(TryInto::try_into).transpose()?)?,
         router: Some(network.clone()),
         proxied_nodes: delays_a_node || geography.node_distance.is_some(),

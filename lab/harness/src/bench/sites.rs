@@ -29,8 +29,12 @@ pub(crate) struct Geography {
     #[arg(long, default_value_t = 0)]
     pub sites: usize,
     /// Relays in each site. With 0, as for a build that has none, its servers dial the nodes
-    #[arg(long, default_value_t = 2)]
+    #[arg(long, default_value_t = 2, default_value_if("separate_hosts", "true", "3"))]
     pub relays: usize,
+    /// Each site has 3 relays, which count as being on separate hosts and so witness the time
+    #[arg(long, requires = "sites")]
+    #[serde(default)]
+    pub separate_hosts: bool,
     /// Round trips from the sites to the nodes, which the sites take in turn
     #[arg(long, value_name = "TIME", value_delimiter = ',', requires = "sites")]
     #[arg(value_parser = humantime::parse_duration)]

@@ -7,8 +7,6 @@ use inforce_faults::{Line, Network};
 
 use crate::verify::testbed::WIRED_SERVERS;
 
-pub(crate) const RELAYS_PER_SITE: usize = 2;
-
 /// A write goes to the leader, is committed, reaches the relays in other nodes, and is vouched for.
 const CROSSINGS_AMONG_NODES: u32 = 4;
 
@@ -17,6 +15,9 @@ pub(crate) struct Geography {
     /// Sites of 2 relays each. The servers are dealt among the nodes' own relays and these
     #[arg(long, default_value_t = 0)]
     pub(crate) sites: usize,
+    /// Each site has 3 relays, which count as being on separate hosts and so witness the time
+    #[arg(long, requires = "sites")]
+    pub(crate) separate_hosts: bool,
     /// Round trips from the sites to the nodes, which the sites take in turn
     #[arg(long, value_name = "TIME", value_delimiter = ',', requires = "sites")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -28,6 +29,11 @@ pub(crate) struct Geography {
 }
 
 impl Geography {
+    /// In each site.
+    pub(crate) fn relays(&self) -> usize {
+        inforce_local::usual_relays(self.separate_hosts)
+    }
+
     /// The first server is beside the nodes, so that no site's fault reaches it.
     pub(crate) fn site_of(&self, host: usize) -> Option<usize> {
         (host % (self.sites + 1)).checked_sub(1)
@@ -40,7 +46,7 @@ impl Geography {
             "each site needs one of the first {WIRED_SERVERS} servers, and so do the nodes"
         );
         for (site, &distance) in (0..self.sites).zip(self.distances.iter().cycle()) {
-            let relays = (1..=RELAYS_PER_SITE).map(|nth| site * RELAYS_PER_SITE + nth);
+            let relays = (1..=self.relays()).map(|nth| site * self.relays() + nth);
             let hosts = (0..servers).filter(|&host| self.site_of(host) == Some(site));
             let members = (relays.map(|number| format!("relay-{number}")))
                 .chain(hosts.map(|host| format!("server-{}", host + 1)));

@@ -19,7 +19,7 @@ const HEADING: &str =
     "# `inforce setup` rewrites this file. Edit servers/server.toml, and run it again.\n";
 
 /// `SITE/NAME[=HOST]`.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) struct Relay {
     pub(super) site: SiteName,
     pub(super) host: Host,
@@ -35,7 +35,7 @@ impl FromStr for Relay {
 }
 
 /// Writes every site that `relays` name, and every one that an earlier run has written.
-pub(super) fn write(dir: &Path, relays: &[Relay]) -> Result<()> {
+pub(super) fn write<'a>(dir: &Path, relays: impl Iterator<Item = &'a Relay>) -> Result<()> {
     let mut named = BTreeMap::<_, Array>::new();
     for Relay { site, host } in relays {
         let address = format!("{}={}", host.name, host.at(LINK_PORT));
@@ -53,6 +53,20 @@ pub(super) fn write(dir: &Path, relays: &[Relay]) -> Result<()> {
         inforce_files::write(&home.join("checks.token"), &token)?;
     }
     Ok(())
+}
+
+/// The relays of earlier runs.
+pub(super) fn known(dir: &Path) -> Result<Vec<Relay>> {
+    let mut known = Vec::new();
+    for (site, relays) in written(dir)? {
+        for address in relays {
+            let parts = address.as_str().and_then(|it| it.rsplit_once(':'));
+            let (host, _port) =
+                parts.with_context(|| format!("{address} is no relay's address"))?;
+            known.push(Relay { site: site.parse()?, host: host.replace(['[', ']'], "").parse()? });
+        }
+    }
+    Ok(known)
 }
 
 fn written(dir: &Path) -> Result<Vec<(String, Array)>> {
