@@ -34,7 +34,7 @@ const AREAS: &[Area] = &[
         about: "the worker, the region and the clocks",
         stages: "verify-no-clock verify-sites-no-clock guests",
         packages: "index worker fake models",
-        topics: "clocks decision_log directories expiry fallback in_force local_users pauses proofs tokens",
+        topics: "clocks decision_log directories expiry fallback in_force local_users pauses proofs tokens witnesses",
     },
     Area {
         name: "holds",

@@ -191,8 +191,11 @@ pub struct RelayStatus {
     pub caches: u32,
     /// Its round trip to a majority of the nodes.
     pub round_trip_ms: u64,
-    /// If not, and a cache trusts no clock either, that cache's checks cross to the nodes.
+    /// If so, it can prove the checks of a cache that trusts no clock.
     pub trusts_clock: bool,
+    /// Whether its certificate says that it has a host to itself. Two such relays can prove them too.
+    #[serde(default)]
+    pub is_witness: bool,
 }
 
 /// Where a relay stands with the answering node.

@@ -27,6 +27,7 @@ mod suppliers;
 #[cfg(test)]
 mod test_authority;
 mod upstream;
+mod witnesses;
 
 /// What a relay does just as a cache does.
 pub mod parts {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_index::machine::fresh_nonce;
-use inforce_link::{Dialer, HANDSHAKE_TIMEOUT, LinkError, Purpose, Tenure};
+use inforce_link::{Dialer, HANDSHAKE_TIMEOUT, LinkError, Placement, Purpose, Tenure};
 use inforce_protocol::proof::{Contact, DATAGRAM_BYTES, Issued, Pass, Reply, Role, Weight};
 use inforce_protocol::{Backoff, RelayId, Roster};
 use tokio::net::UdpSocket;
@@ -57,6 +57,8 @@ struct Held {
     address: SocketAddr,
     pass: Pass,
     tenure: Tenure,
+    /// Q1: whether its certificate says that it has a host to itself.
+    is_witness: bool,
 }
 
 #[derive(Clone)]
@@ -111,6 +113,13 @@ impl Passes {
         }));
         found.sort_unstable_by_key(|(order, ..)| *order);
         found.into_iter().map(|(_, id, contact)| (id, contact)).collect()
+    }
+
+    /// The relays that may witness the time.
+    pub(crate) fn witnesses(&self) -> Vec<RelayId> {
+        let is_witness = |entry: &Entry| entry.held.as_ref().is_some_and(|it| it.is_witness);
+        let found = self.kept.iter().filter(|(_, (seen, _))| is_witness(&seen.borrow()));
+        found.map(|(upstream, _)| upstream.id()).collect()
     }
 
     pub(crate) fn reach(&self) -> Vec<(RelayId, Reach)> {
@@ -201,16 +210,22 @@ async fn fetch(dialer: &Dialer, from: &Upstream) -> Result<Held, LinkError> {
     let mut link = backoff::dial(dialer, from, Purpose::Pass, 0).await?;
     let address = link.peer_address()?;
     let Issued { pass } = link.receive_within(HANDSHAKE_TIMEOUT).await?;
-    Ok(Held { address, pass, tenure: link.peer_tenure() })
+    let is_witness =
+        from.site.is_some() && link.peer_certificate().placement != Placement::Unstated;
+    Ok(Held { address, pass, tenure: link.peer_tenure(), is_witness })
 }
 
 /// Like a worker's, the socket takes a reply from any address: a machine with several may choose another.
-fn open_towards(to: SocketAddr) -> io::Result<Probing> {
+pub(crate) fn bind_towards(to: SocketAddr) -> io::Result<std::net::UdpSocket> {
     let any =
         if to.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
     let socket = std::net::UdpSocket::bind(SocketAddr::new(any, 0))?;
     socket.set_nonblocking(true)?;
-    Ok((UdpSocket::from_std(socket)?, to))
+    Ok(socket)
+}
+
+fn open_towards(to: SocketAddr) -> io::Result<Probing> {
+    Ok((UdpSocket::from_std(bind_towards(to)?)?, to))
 }
 
 type Probing = (UdpSocket, SocketAddr);

@@ -18,6 +18,7 @@ use inforce_protocol::{ClockTrust, Head, Incarnation, Membership, Moment, RelayI
 use crate::inbox::Door;
 use crate::passes::{Passes, Reach};
 use crate::state::new_incarnation;
+use crate::witnesses::Witnesses;
 use crate::{Config, Upstream};
 
 /// A round begins this often even if nobody asks, if the cache is awake anyway. It costs no message,
@@ -60,6 +61,7 @@ pub(crate) struct Rounds {
     began_at: Moment,
     host: Option<(Arc<dyn HostClock>, HostWatch)>,
     passes: Passes,
+    witnesses: Witnesses,
     /// What was last published, and for which nodes.
     contacts: Option<(Arc<Membership>, Contacts)>,
     is_stale: bool,
@@ -96,6 +98,7 @@ impl Rounds {
             began_at: Moment::ZERO,
             host,
             passes,
+            witnesses: Witnesses::default(),
             contacts: None,
             is_stale: false,
         }))
@@ -127,11 +130,19 @@ impl Rounds {
         }
         let kept = self.contacts.take().filter(|_| is_current);
         let mut contacts = kept.map_or_else(|| Contacts::at(head), |(_, contacts)| contacts);
-        let found = self.passes.contacts(&head.membership.roster).into_iter();
-        contacts.list = found.map(|(_, contact)| contact).take(MAX_CONTACTS).collect();
+        let mut found = self.passes.contacts(&head.membership.roster);
+        if self.host.is_none() {
+            self.witnesses.seat(&mut found, &self.passes.witnesses());
+        }
+        contacts.list = found.into_iter().map(|(_, contact)| contact).take(MAX_CONTACTS).collect();
         gate.set_contacts(&contacts);
         self.contacts = Some((Arc::clone(&head.membership), contacts));
         self.is_stale = false;
+    }
+
+    /// Q2: call it once the effects have been carried out, before anything is sent.
+    pub(crate) fn publish_warrant(&mut self, gate: &Gate, replica: &Replica) {
+        self.witnesses.publish(gate, replica);
     }
 
     /// How long checks have waited for `round`, which is now confirmed, if any have.
@@ -143,15 +154,24 @@ impl Rounds {
     /// Call it after each batch of events, and before the replica's effects are carried out.
     /// If the replica had to be renamed, this returns the incarnation that it was.
     pub(crate) fn watch_host(&mut self, gate: &Gate, replica: &mut Replica) -> Option<Incarnation> {
-        let (host, watch) = self.host.as_mut()?;
+        let Some((host, watch)) = &mut self.host else {
+            let old = self.witnesses.attend(replica);
+            return old
+                .inspect(|_| tracing::info!("asking for new leases, to trust its witnesses"));
+        };
         gate.set_host_anchor(read_host(&**host, watch));
         let now = boottime();
-        watch.take_break(now).then(|| replica.rename(now, new_incarnation()))
+        watch.take_break(now).then(|| {
+            tracing::info!(
+                "the machine may have been paused, moved or reverted: asking for new leases"
+            );
+            replica.rename(now, new_incarnation())
+        })
     }
 
     /// When [`watch_host`](Self::watch_host) is due, if nothing else wakes the cache.
     pub(crate) fn next_wake(&self) -> Option<Moment> {
-        self.host.as_ref()?.1.next_reading()
+        self.host.as_ref().map_or(self.witnesses.next_wake(), |(_, watch)| watch.next_reading())
     }
 
     /// Call it before each of the replica's ticks.

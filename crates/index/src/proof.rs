@@ -3,6 +3,7 @@
 mod line;
 mod prover;
 pub(crate) mod table;
+pub(crate) mod warrant;
 
 pub use self::prover::Readiness;
 pub(crate) use self::prover::{Progress, Prover};

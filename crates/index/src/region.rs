@@ -38,6 +38,7 @@ const HEADER_BYTES: u64 = HEADER_WORDS as u64 * 8;
 pub(crate) struct Region {
     pub(crate) label: Label,
     pub(crate) mapping: Mapping,
+    pub(crate) witnessed: crate::proof::warrant::WitnessedTime,
 }
 
 impl Region {
@@ -59,7 +60,7 @@ impl Region {
             None => (Clock::default(), FileId::default(), Mapping::in_process()?),
         };
         let label = Label { clock, file, origin, incarnation, hash_key };
-        let region = Self { label, mapping };
+        let region = Self { label, mapping, witnessed: Default::default() };
         region.grow(RESERVED_WORDS)?;
         region.header()?.initialize(&label);
         Ok(region)
@@ -73,7 +74,7 @@ impl Region {
         if label.file != this_file {
             return Err(OpenError::Copy);
         }
-        Ok(Self { label, mapping })
+        Ok(Self { label, mapping, witnessed: Default::default() })
     }
 
     /// Whether no other process can reach it. A forked child has a copy of its own.

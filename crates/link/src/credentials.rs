@@ -27,6 +27,7 @@ use self::peers::{Peer, Peers};
 use self::proof::{Proven, Spent};
 pub use self::signature::{BadSignature, Signature, Signers};
 pub use self::tenure::Tenure;
+use crate::certificate::Placement;
 use crate::quota::Slot;
 use crate::reloader::RECHECK_INTERVAL;
 use crate::{Certificate, Identity, LinkError, Purpose, Reloader};
@@ -102,8 +103,15 @@ impl Credentials {
     }
 
     /// What that says of this relay's host.
-    pub fn placement(&self) -> crate::Placement {
+    pub fn placement(&self) -> Placement {
         Certificate::of(&self.certificate()).map(|it| it.placement).unwrap_or_default()
+    }
+
+    /// The linked relays whose certificates make them witnesses.
+    pub fn linked_witnesses(&self) -> Vec<Identity> {
+        let peers = self.0.peers.lock();
+        let stated = peers.linked().filter(|it| it.certificate.placement != Placement::Unstated);
+        stated.map(|it| it.certificate.holder.clone()).collect()
     }
 
     /// Signs `hash` with the key that it would use now.

@@ -28,7 +28,7 @@ pub const WITNESSES: usize = 3;
 pub const READ_EVERY: Duration = Duration::from_millis(20);
 
 /// How much of a lease is lost because its stamps were read before it was asked for.
-pub const STAMP_AGE: Duration = Duration::from_millis(25);
+const STAMP_AGE: Duration = Duration::from_millis(25);
 
 /// It is assumed that a reverted server resumes no sooner than this after its snapshot was taken.
 pub const YOUNGEST_REVERT: Duration = Duration::from_millis(200);

@@ -16,7 +16,9 @@ use std::time::Duration;
 use inforce_feed::{Lender, Snapshots};
 use inforce_http::{Endpoint, ListenError, TlsFiles};
 use inforce_index::machine::MachineClock;
-use inforce_link::{Arrival, Dialer, Identity, Limits, Link, LinkError, Listener, Purpose};
+use inforce_link::{
+    Arrival, Dialer, Identity, Limits, Link, LinkError, Listener, Placement, Purpose,
+};
 use inforce_protocol::{ClockSetting, FromFeeder, NodeAddress, RecordRequest, SignedRecord};
 use tokio::runtime::{Builder, Handle};
 use tokio::time::timeout;
@@ -81,6 +83,12 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
     let region = Arc::<Region>::default();
     let pinned = Arc::clone(&region);
     let clock = MachineClock::of(config.clock).trust();
+    // Q3: only a fleet that keeps to one machine may pretend, since its nodes are paused with it.
+    let is_local =
+        |it: &NodeAddress| it.address.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback());
+    let is_pretending = credentials.placement() == Placement::Pretended
+        && listen.ip().is_loopback()
+        && nodes.iter().all(is_local);
     let relay = Relay::start(crate::Config {
         dialer,
         nodes,
@@ -91,6 +99,9 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<(), E
         lender: Arc::new(Lender::new(Snapshots::new(move || pinned.pin()), caches_per_server)),
         runtimes: Runtimes { leases: runtime("leases")?, feeds: runtime("feeds")? },
     })?;
+    if is_pretending {
+        relay.responder.pretend_to_be_apart();
+    }
     relay.answer_workers(listen)?;
     tokio::spawn(past::keep_fetching(relay.clone()));
     tokio::spawn(region.clone().keep_up(relay.clone()));

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::{self, available_parallelism};
 
 use arc_swap::ArcSwapOption;
@@ -31,7 +32,7 @@ pub(crate) struct Responder {
     basis: ArcSwapOption<Basis>,
     passes: RwLock<Passes>,
     start: u64,
-    boot: u64,
+    boot: AtomicU64,
 }
 
 /// Each certificate has one pass, however often it asks, so no server can make these grow.
@@ -44,7 +45,7 @@ struct Passes {
 impl Responder {
     pub(crate) fn new() -> io::Result<Self> {
         let (basis, passes) = Default::default();
-        Ok(Self { basis, passes, start: fresh_nonce(), boot: boot_id()? })
+        Ok(Self { basis, passes, start: fresh_nonce(), boot: boot_id()?.into() })
     }
 
     /// Q6a: call it under the hub's lock, before any report that `basis` covers is sent.
@@ -52,6 +53,11 @@ impl Responder {
         if self.basis.load().as_deref() != basis.as_ref() {
             self.basis.store(basis.map(Arc::new));
         }
+    }
+
+    /// Has it play a witness on a machine of its own. Call it before any request is answered.
+    pub(crate) fn pretend_to_be_apart(&self) {
+        self.boot.store(self.start, Relaxed);
     }
 
     fn issue(&self, certificate: CertificateId, tenure: Tenure) -> Pass {
@@ -110,10 +116,10 @@ impl Relay {
     }
 
     fn reply_to(&self, request: &[u8]) -> Option<Datagram> {
-        let Responder { start, boot, .. } = self.responder;
+        let Responder { start, ref boot, .. } = self.responder;
         let pass = self.responder.pass_of(request)?;
         let nonce = pass.open_request(request)?;
-        let reading = Reading { start, boot, at: boottime() };
+        let reading = Reading { start, boot: boot.load(Relaxed), at: boottime() };
         Some(pass.reply(&Reply { nonce, reading, statement: self.statement() }))
     }
 

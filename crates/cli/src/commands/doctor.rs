@@ -2,6 +2,7 @@
 
 mod machine;
 mod pauses;
+mod proofs;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -17,6 +18,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::Serialize;
 
 pub(super) use self::pauses::QUICKER_CLOCK;
+pub(super) use self::proofs::NEARER_PROOF;
 use super::cert::Summary;
 use super::status::OLDER_SDK;
 use crate::connection::Connection;
@@ -99,6 +101,8 @@ pub(crate) async fn run(mut args: Args, output: Output) -> Result<()> {
         Finding::new("shared memory", machine::shared_memory(args.cache.as_deref())),
         Finding::new("open files", Ok(machine::open_files())),
     ];
+    let proof = args.cache.as_deref().and_then(pauses::examine_proof);
+    findings.extend(proof.map(|verdict| Finding::new("proof", Ok(verdict))));
     findings.extend(args.tls.iter().map(|tls| Finding::new("certificate", certificate(tls))));
     let dials =
         args.nodes.iter().map(async |node| Finding::new(node.name, dial(&args, node).await));

@@ -1,6 +1,7 @@
 //! `inforce status`: the nodes, the relays, the caches, and who is delaying writes.
 
 mod fleet;
+mod proofs;
 
 use std::process::ExitCode;
 

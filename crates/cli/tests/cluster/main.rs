@@ -75,3 +75,4 @@ mod undoing;
 mod unheard_revocations;
 mod up;
 mod upgrades;
+mod witnesses;

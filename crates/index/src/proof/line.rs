@@ -1,4 +1,6 @@
-//! One socket, and the one proof that is under way on it (Q6c).
+//! One socket, and the one proof that is under way on it (Q3, Q6c).
+//!
+//! If the cache has a warrant, two witnesses are asked, then the third, and only then the nodes.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -7,8 +9,10 @@ use std::time::Duration;
 use arrayvec::ArrayVec;
 use inforce_protocol::Moment;
 use inforce_protocol::proof::{Contact, Contacts, DATAGRAM_BYTES, MAX_CONTACTS, Pass, Reply};
+use inforce_protocol::witness::{Finding, Testimony, WITNESSES};
 
 use super::table::{self, as_v6};
+use super::warrant;
 use crate::boottime;
 use crate::machine::fresh_nonce;
 use crate::region::Region;
@@ -31,23 +35,60 @@ pub(super) struct Line {
     asked: ArrayVec<(Pass, Option<Reply>), { 2 * MAX_CONTACTS }>,
     /// How many of those were asked before the hedge, once that has been sent.
     before_hedge: Option<usize>,
+    hearing: Option<Hearing>,
     /// When to hedge, or else to give up.
     pub(super) due: Moment,
 }
 
+/// The part of a proof that is put to witnesses.
+struct Hearing {
+    testimony: Testimony,
+    /// Each with its place in the warrant, in the order of asking.
+    witnesses: ArrayVec<(usize, Contact), WITNESSES>,
+    /// Whether more than the first two have been asked, if there are more.
+    is_hedged: bool,
+}
+
+impl Hearing {
+    /// Q3: the warrant is read after `drawn`, and before the nonce is.
+    fn open(region: &Region, contacts: &Contacts, drawn: Moment, shunned: u64) -> Option<Self> {
+        (0..WITNESSES).find_map(|nth| contacts.witness(nth))?;
+        let warrant = warrant::read(region);
+        let testimony = warrant.testimony(drawn)?;
+        let seated = warrant.witnesses().filter_map(|nth| Some((nth, *contacts.witness(nth)?)));
+        let mut witnesses = ArrayVec::<_, WITNESSES>::from_iter(seated);
+        witnesses.sort_unstable_by_key(|(nth, it)| (it.pass.ticket == shunned, *nth));
+        (witnesses.len() >= 2).then_some(Self { testimony, witnesses, is_hedged: false })
+    }
+
+    fn contacts(&self) -> ArrayVec<Contact, WITNESSES> {
+        self.witnesses.iter().map(|(_, contact)| *contact).collect()
+    }
+}
+
 impl Line {
     /// Draws a nonce and sends it. Returns a moment before the draw, unless nothing could be sent.
-    pub(super) fn begin(&mut self, contacts: &Contacts, shunned: u64) -> Option<Moment> {
+    pub(super) fn begin(
+        &mut self,
+        region: &Region,
+        contacts: &Contacts,
+        shunned: u64,
+    ) -> Option<Moment> {
         let needs_v6 = contacts.list.iter().any(|it| it.address.is_ipv6());
         if self.socket.as_ref().is_none_or(|&(_, is_v6)| needs_v6 && !is_v6) {
             self.socket = Some((Arc::new(open(needs_v6)?), needs_v6));
         }
         let drawn = boottime();
+        self.hearing = Hearing::open(region, contacts, drawn, shunned);
         self.nonce = fresh_nonce();
         self.asked.clear();
         self.before_hedge = None;
-        self.due = drawn + self.ask(contacts.first(shunned));
-        Some(drawn)
+        self.due = drawn
+            + match self.hearing.as_ref().map(Hearing::contacts) {
+                Some(witnesses) => self.ask(&witnesses[..2]),
+                None => self.ask(contacts.first(shunned)),
+            };
+        (!self.asked.is_empty()).then_some(drawn)
     }
 
     /// Returns how long the replies may take.
@@ -77,7 +118,25 @@ impl Line {
                 break;
             }
         }
-        self.has_heard() && self.proves(region) == Some(true)
+        self.is_witnessed(region) || self.has_statement() && self.proves(region) == Some(true)
+    }
+
+    /// Q3: the state that the warrant rests on was published before it, so any present one will do.
+    fn is_witnessed(&mut self, region: &Region) -> bool {
+        let Some(Hearing { testimony, witnesses, .. }) = &mut self.hearing else { return false };
+        // The witnesses were asked first.
+        for ((nth, contact), (pass, reply)) in witnesses.iter().zip(&self.asked) {
+            if let Some(reply) = reply.filter(|_| *pass == contact.pass) {
+                testimony.hear(*nth, reply.reading);
+            }
+        }
+        let Finding::Proved { unix_ms } = testimony.finding() else { return false };
+        region.witnessed.note(unix_ms);
+        true
+    }
+
+    fn has_statement(&self) -> bool {
+        self.asked.iter().any(|(_, heard)| heard.is_some_and(|it| it.statement.is_some()))
     }
 
     /// Q6d: the clock, the position and the contacts are read in this order.
@@ -93,6 +152,12 @@ impl Line {
     /// replies are still to be expected.
     pub(super) fn hedge_if_due(&mut self, region: &Region) -> bool {
         let now = boottime();
+        let is_due = now >= self.due || self.is_answered();
+        if let Some(hearing) = self.hearing.as_mut().filter(|it| is_due && !it.is_hedged) {
+            hearing.is_hedged = true;
+            let witnesses = hearing.contacts();
+            self.due = now + self.ask(&witnesses[2..]) + LAST_CHANCE;
+        }
         if self.before_hedge.is_none() && (now >= self.due || self.is_answered()) {
             let contacts = table::read(region);
             let is_new = |it: &&Contact| self.asked.iter().all(|(pass, _)| *pass != it.pass);
@@ -105,7 +170,7 @@ impl Line {
 
     /// When to look again if no reply comes. One that has come may become good as the cache catches up.
     pub(super) fn next_look(&self) -> Moment {
-        let may_ripen = self.before_hedge.is_some() && self.has_heard();
+        let may_ripen = self.before_hedge.is_some() && self.has_statement();
         if may_ripen { self.due.min(boottime() + 2 * LEAST_SLACK) } else { self.due }
     }
 
@@ -120,6 +185,10 @@ impl Line {
 
     /// The ticket of one that made the hedge necessary, by saying nothing.
     pub(super) fn laggard(&self) -> Option<u64> {
+        if let Some(hearing) = &self.hearing {
+            let silent = self.asked[..2].iter().find(|(_, heard)| heard.is_none());
+            return silent.filter(|_| hearing.is_hedged).map(|(pass, _)| pass.ticket);
+        }
         let is_silent = |heard: &Option<Reply>| heard.is_none_or(|it| it.statement.is_none());
         let first = &self.asked[..self.before_hedge?];
         first.iter().find(|(_, heard)| is_silent(heard)).map(|(pass, _)| pass.ticket)

@@ -80,7 +80,7 @@ impl Prover {
         let current = self.0.load();
         match current.as_deref().filter(|it| it.unforked.is_raised()) {
             Some(lines) => lines.advance(region, since, patience),
-            None if table::read(region).useful().next().is_none() => Progress::Impossible,
+            None if table::read(region).are_useless() => Progress::Impossible,
             None => {
                 let Some(fresh) = Lines::new() else { return Progress::Impossible };
                 // A parent's locks may be held, and its descriptors' numbers may have been used again.
@@ -137,7 +137,7 @@ impl Lines {
     /// Begins a proof, unless every line has one under way.
     fn begin(&self, region: &Region) -> Option<Progress> {
         let contacts = table::read(region);
-        if contacts.useful().next().is_none() {
+        if contacts.are_useless() {
             return Some(Progress::Impossible);
         }
         let now = boottime();
@@ -154,7 +154,8 @@ impl Lines {
         };
         let (index, mut line) = (0..LINES).find_map(claim)?;
         let [ticket, until] = self.shunned.each_ref().map(|it| it.load(Relaxed));
-        let Some(drawn) = line.begin(&contacts, if now.0 < until { ticket } else { 0 }) else {
+        let Some(drawn) = line.begin(region, &contacts, if now.0 < until { ticket } else { 0 })
+        else {
             return Some(Progress::Impossible);
         };
         self.drawn[index].store(drawn.0, Relaxed);

@@ -20,6 +20,9 @@ const HEAD_WORDS: usize = 5;
 const CONTACT_WORDS: usize = 6;
 const TABLE_WORDS: usize = HEAD_WORDS + MAX_CONTACTS * CONTACT_WORDS;
 
+/// The first word after the table and its checksum.
+pub(super) const TABLE_END: usize = HEADER_WORDS + 1 + TABLE_WORDS;
+
 /// A writer takes under a microsecond, unless it loses its core.
 const MOST_READINGS: usize = 3;
 
@@ -29,7 +32,7 @@ fn place(region: &Region) -> Option<(&Word, &[Word])> {
     reserved.get(..=TABLE_WORDS)?.split_first()
 }
 
-fn checksum(region: &Region, words: &[u64; TABLE_WORDS]) -> u64 {
+pub(super) fn checksum<const N: usize>(region: &Region, words: [u64; N]) -> u64 {
     xxh3_64_with_seed(words.map(u64::to_le_bytes).as_flattened(), split(region.label.hash_key)[0])
 }
 
@@ -40,7 +43,7 @@ pub(crate) fn write(region: &Region, Contacts { origin, from, era, voters, list 
     head.copy_from_slice(&[origin.0, from.0, *era, *voters as u64, list.len() as u64]);
     rows.as_chunks_mut().0.iter_mut().zip(list).for_each(|(row, it)| *row = encode(it));
     table.iter().zip(words).for_each(|(word, value)| word.set(value));
-    sum.publish(checksum(region, &words));
+    sum.publish(checksum(region, words));
 }
 
 /// With no table, there is nobody to ask.
@@ -49,7 +52,7 @@ pub(crate) fn read(region: &Region) -> Contacts {
         let (sum, table) = place(region)?;
         let sum = sum.acquire();
         let words = std::array::from_fn(|nth| table[nth].get());
-        (sum == checksum(region, &words)).then_some(words)
+        (sum == checksum(region, words)).then_some(words)
     };
     let Some(words) = (0..MOST_READINGS).find_map(read_whole) else { return Contacts::default() };
     let [origin, from, era, voters, count, rows @ ..] = words;
@@ -63,7 +66,8 @@ fn encode(
     let [high, low] = split(as_v6(address.ip()).octets());
     let [first, second] = split(pass.key);
     let micros = u64::from(u32::try_from(round_trip.as_micros()).unwrap_or(u32::MAX));
-    let flags = u64::from(*role == Role::Voter) | u64::from(*is_steady) << 1;
+    let seat = if let Role::Witness(nth) = role { 1 + u64::from(*nth) } else { 0 };
+    let flags = u64::from(*role == Role::Voter) | u64::from(*is_steady) << 1 | seat << 8;
     [high, low, micros << 32 | flags << 16 | u64::from(address.port()), pass.ticket, first, second]
 }
 
@@ -71,7 +75,11 @@ fn decode(&[high, low, rest, ticket, first, second]: &[u64; CONTACT_WORDS]) -> C
     Contact {
         address: SocketAddr::new(Ipv6Addr::from(join(high, low)).to_canonical(), rest as u16),
         pass: Pass { ticket, key: join(first, second) },
-        role: if rest >> 16 & 1 == 1 { Role::Voter } else { Role::Relay },
+        role: match ((rest >> 24) as u8).checked_sub(1) {
+            Some(nth) => Role::Witness(nth),
+            None if rest >> 16 & 1 == 1 => Role::Voter,
+            None => Role::Relay,
+        },
         is_steady: rest >> 17 & 1 == 1,
         round_trip: Duration::from_micros(rest >> 32),
     }

@@ -73,7 +73,10 @@ impl Api {
                 .map(|node| self.status_of(node, &membership.roster))
                 .collect(),
             leases: LeaseLengths::of(leased.map(|it| it.lease_ms)),
-            relays: self.leases.relays().iter().map(relay_status).collect(),
+            relays: {
+                let witnesses = self.node.credentials.linked_witnesses();
+                self.leases.relays().iter().map(|it| relay_status(it, &witnesses)).collect()
+            },
             caches: listed,
             scopes: Vec::new(),
             missing_servers: self.leases.missing().into_iter().map(|(name, _)| name).collect(),

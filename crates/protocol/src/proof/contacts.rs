@@ -36,6 +36,8 @@ pub enum Role {
     Voter,
     /// A site's relay, or that of a node without a vote.
     Relay,
+    /// A site's relay that has this place in the cache's [warrant](crate::witness::Warrant).
+    Witness(u8),
 }
 
 /// What a cache tells its workers. The default has nobody to ask.
@@ -73,6 +75,17 @@ impl Contacts {
         let voters = self.list.iter().filter(|it| it.role == Role::Voter).count();
         let are_enough = voters >= self.majority();
         self.list.iter().filter(move |it| it.is_steady || are_enough && it.role == Role::Voter)
+    }
+
+    /// The witness that has this place.
+    pub fn witness(&self, nth: usize) -> Option<&Contact> {
+        self.list.iter().find(|it| it.role == Role::Witness(nth as u8))
+    }
+
+    /// Whether there is nobody whose reply could count.
+    pub fn are_useless(&self) -> bool {
+        let has_witness = self.list.iter().any(|it| matches!(it.role, Role::Witness(_)));
+        !has_witness && self.useful().next().is_none()
     }
 
     /// The fewest that should do, leaving out the one with the `shunned` ticket if others will.

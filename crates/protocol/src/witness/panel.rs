@@ -4,12 +4,16 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::warrant::Terms;
-use super::{READ_EVERY, Reading, STEP, WITNESSES, Warrant, are_two_machines};
+use super::{READ_EVERY, Reading, STAMP_AGE, STEP, WITNESSES, Warrant, are_two_machines};
 use crate::holding::wall_clock_at;
-use crate::{MAX_LEASE, Moment, WallTime};
+use crate::time::with_usable;
+use crate::{MAX_LEASE, Moment, WallTime, Want};
 
 /// A lease whose stamps are older than these has ended.
 const STAMPS_KEPT: usize = (MAX_LEASE.as_millis() / READ_EVERY.as_millis()) as usize;
+
+/// A longer lease is that of a distant site, and allows for a further round trip anyway.
+const ROOMY_LEASE: Duration = Duration::from_millis(250);
 
 /// One cache's witnesses. It has one round of readings under way at a time.
 #[derive(Clone, Debug, Default)]
@@ -94,8 +98,20 @@ impl Panel {
     }
 
     /// Whether checks can be proved, given a lease.
-    pub(crate) fn is_seated(&self) -> bool {
+    fn is_seated(&self) -> bool {
         are_two_machines(self.trusted().map(|it| it.last))
+    }
+
+    /// Asks for what the age of its stamps takes from a lease, unless the `last` had that to spare.
+    pub(crate) fn lengthen(&self, mut want: Want, last: Duration) -> Want {
+        if let Want::Lease { length, least, .. } = &mut want
+            && last < ROOMY_LEASE
+            && self.is_seated()
+        {
+            *length += with_usable(STAMP_AGE);
+            *least += with_usable(STAMP_AGE);
+        }
+        want
     }
 
     /// Q5: whether enough witnesses answer, but only a new incarnation could trust them.

@@ -20,9 +20,10 @@ const TIMED_CHECKS: usize = 9;
 
 pub(super) fn examine(setting: ClockSetting, cache: Option<&Path>) -> (Grade, String) {
     let agents = cache.and_then(|path| Reader::open(path).ok()).map(|region| region.clock());
-    let cost = cache.and_then(median_check).map_or_else(String::new, |took| {
-        format!(" A check takes {:.1} µs.", took.as_secs_f64() * 1e6)
-    });
+    let cost =
+        cache.and_then(|path| median_check(&Cache::open(path))).map_or_else(String::new, |took| {
+            format!(" A check takes {:.1} µs.", took.as_secs_f64() * 1e6)
+        });
     let guest = hypervisor().map(|name| format!("this is a guest (hypervisor: {name})"));
     match agents.unwrap_or_else(|| MachineClock::of(setting).trust()) {
         ClockTrust::Steady => {
@@ -52,9 +53,21 @@ pub(super) fn examine(setting: ClockSetting, cache: Option<&Path>) -> (Grade, St
     }
 }
 
-/// How long a check with no questions takes, if the cache answers.
-fn median_check(path: &Path) -> Option<Duration> {
+/// Which proof checks use, if they need any and the cache answers.
+pub(super) fn examine_proof(path: &Path) -> Option<(Grade, String)> {
+    let region = Reader::open(path).ok()?;
+    let is_local = match region.clock() {
+        ClockTrust::Steady => true,
+        ClockTrust::Host => host_clock().is_some(),
+        ClockTrust::None => false,
+    };
     let cache = Cache::open(path);
+    (!is_local && median_check(&cache).is_some())
+        .then(|| super::proofs::examine(&region, cache.proofs() > 0))
+}
+
+/// How long a check with no questions takes, if the cache answers.
+fn median_check(cache: &Cache) -> Option<Duration> {
     let time = |_| {
         let began = Instant::now();
         cache.check_many(&[], &mut [], Demand::default()).ok().map(|_| began.elapsed())

@@ -1,9 +1,8 @@
 //! The part of `inforce status` about relays and caches, and who among them delays writes.
 
 use inforce_api::{CacheState, CacheStatus, LeaseLengths, RelayState, RelayStatus, Status};
-use inforce_protocol::{ClockTrust, SiteName};
+use inforce_protocol::SiteName;
 
-use crate::commands::doctor::QUICKER_CLOCK;
 use crate::output::{count, table, word};
 use crate::wording;
 
@@ -66,14 +65,7 @@ pub(super) fn caches(status: &Status, all: bool) -> String {
     if let Some(LeaseLengths { shortest_ms, median_ms, longest_ms }) = status.leases {
         tally += &format!("\nLeases last {shortest_ms} to {longest_ms} ms, median {median_ms}.");
     }
-    let without_clock = status.caches.iter().filter(|it| it.clock == ClockTrust::None).count();
-    if without_clock > 0 {
-        tally += &format!(
-            "\nOn {}, no clock is trusted, so each check waits for a round trip to a relay. \
-             {QUICKER_CLOCK}",
-            count(without_clock, "cache")
-        );
-    }
+    tally.extend(super::proofs::account(status).map(|it| format!("\n{it}")));
     if listed.is_empty() {
         return tally;
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use inforce_api::{CacheState, CacheStatus, Delay, RelayState, RelayStatus};
+use inforce_link::Identity;
 use inforce_protocol::{CacheName, CacheView, Position, RelayId, RelayView, SiteName, Standing};
 
 use crate::old_sdks::OldSdks;
@@ -64,7 +65,7 @@ pub(super) fn older_sdks(seen: &OldSdks, caches: &[Listed]) -> Vec<CacheName> {
     BTreeSet::from_iter(names).into_iter().collect()
 }
 
-pub(super) fn relay_status(relay: &RelayView) -> RelayStatus {
+pub(super) fn relay_status(relay: &RelayView, witnesses: &[Identity]) -> RelayStatus {
     // One that asks for no lease may only be idle, but then it has reported some of this history.
     let has_no_state =
         relay.site.is_some() && relay.applied == Position::ZERO && relay.lease_left.is_zero();
@@ -86,6 +87,9 @@ pub(super) fn relay_status(relay: &RelayView) -> RelayStatus {
             .map_or(0, |it| it.caches),
         round_trip_ms: relay.summary.map_or(0, |it| it.round_trip.as_millis() as u64),
         trusts_clock: relay.summary.is_some_and(|it| it.trusts_clock),
+        is_witness: witnesses.iter().any(
+            |it| matches!(it, Identity::Relay { name, .. } if RelayId::Apart(*name) == relay.id),
+        ),
     }
 }
 
@@ -105,6 +109,6 @@ fn a_sites_relay_that_has_none_of_this_history_is_not_current() {
             is_linked: true,
             summary: None,
         };
-        assert_eq!(relay_status(&idle).state, state);
+        assert_eq!(relay_status(&idle, &[]).state, state);
     }
 }
