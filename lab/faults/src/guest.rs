@@ -112,6 +112,11 @@ impl Guest {
         self.qemu.log_tail()
     }
 
+    /// The file with all that its commands have printed.
+    pub fn log(&self) -> &Path {
+        self.qemu.log()
+    }
+
     fn snapshot_file(&self) -> String {
         format!("'{}'", self.config.dir.join("snapshot").display())
     }

@@ -176,7 +176,8 @@ async fn only_a_yes_makes_a_sites_relays_witnesses_and_a_new_site_or_witness_nee
     let run = async |line: &str| inforce(line).within(home.path()).run().await;
     let setup = async |line| run(&format!("setup . a {line}")).await;
     let witnesses = || {
-        let placement = |name| Credentials::load(home.path().join(name)).map(|it| it.placement());
+        let placement =
+            |name: &str| Credentials::load(home.path().join(name)).map(|it| it.placement());
         let all = ["e1/tls", "e2/tls", "e3/tls", "e4/tls"];
         all.into_iter().filter(|it| placement(it).is_ok_and(|it| it == Placement::Separate)).count()
     };

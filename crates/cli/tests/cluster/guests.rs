@@ -1,7 +1,9 @@
 //! A server in a virtual machine, which QEMU pauses or reverts while a revocation is acknowledged.
 
 mod nodes;
+mod witnesses;
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use inforce_faults::{Guest, GuestConfig};
@@ -22,27 +24,38 @@ struct Server {
     cluster: Cluster,
 }
 
+/// The flags by which a member in a guest reaches the nodes.
+fn routes(cluster: &Cluster) -> String {
+    String::from_iter(cluster.node_addresses().iter().map(|node| {
+        let routed = node.to_string().replace("127.0.0.1", &Guest::HOST.to_string());
+        format!(" --node {node} --route {routed}")
+    }))
+}
+
 impl Server {
     async fn boot(agent_flags: &str) -> Self {
-        let cluster = Cluster::start(0).await;
+        Self::boot_in(Cluster::start(0).await, agent_flags, Vec::new())
+    }
+
+    /// The guest also runs the commands that are `beside` its agent, each with a directory.
+    fn boot_in(cluster: Cluster, agent_flags: &str, beside: Vec<(String, PathBuf)>) -> Self {
+        let (mut commands, mut files): (Vec<_>, Vec<_>) = beside.into_iter().unzip();
         let tls = cluster.plan_server(&ServerConfig::default()).unwrap().tls.clone();
-        let nodes = String::from_iter(cluster.node_addresses().iter().map(|node| {
-            let routed = node.to_string().replace("127.0.0.1", &Guest::HOST.to_string());
-            format!(" --node {node} --route {routed}")
-        }));
+        let nodes = routes(&cluster);
         let cache = "--cache /dev/shm/inforce/cache";
         let terminal = Guest::TERMINAL;
-        let commands = vec![
+        commands.extend([
             format!(
                 "inforce agent --tls {} --data /data {cache} {nodes} {agent_flags}",
                 tls.display()
             ),
             format!("exec <{terminal} >{terminal}; echo booted; inforce check --stdin {cache}"),
-        ];
+        ]);
+        files.push(tls);
         let config = GuestConfig {
             dir: cluster.dir().join("guest"),
             programs: vec![BINARY.into()],
-            files: vec![tls],
+            files,
             commands,
             ..GuestConfig::default()
         };

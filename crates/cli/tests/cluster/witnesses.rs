@@ -59,7 +59,7 @@ async fn checks_need_no_node_and_go_on_beside_a_frozen_witness_and_after_a_stall
     })
     .await;
     // Only a witness can now complete a proof, which `doctor` demands.
-    network.set_where(|from, to| from == "server-1" && to.starts_with("node"), Flow::Dropped);
+    network.set_where(|from, to| from == "server-1" && to.starts_with("node"), Flow::Cut);
     for relay in cluster.relays() {
         relay.freeze();
         follows_a_grant_and_its_revocation(&cluster, &mut worker).await;

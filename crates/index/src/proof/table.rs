@@ -51,7 +51,7 @@ pub(crate) fn read(region: &Region) -> Contacts {
     let read_whole = |_| {
         let (sum, table) = place(region)?;
         let sum = sum.acquire();
-        let words = std::array::from_fn(|nth| table[nth].get());
+        let words: [u64; TABLE_WORDS] = std::array::from_fn(|nth| table[nth].get());
         (sum == checksum(region, words)).then_some(words)
     };
     let Some(words) = (0..MOST_READINGS).find_map(read_whole) else { return Contacts::default() };

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use inforce_protocol::cache::Settings;
 use inforce_protocol::witness::{Finding, READ_EVERY, Reading, STEP, Warrant};
-use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, Listed, Moment, RelayId};
+use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, FromRelay, Listed, Moment, RelayId};
 
 use crate::races::deliver_held;
-use crate::world::{At, World, fixed, ms};
+use crate::world::{At, Message, World, fixed, ms};
 
 const CACHE: At = At::Cache(0);
 const ALL: [usize; 3] = [0, 1, 2];
@@ -178,10 +178,19 @@ fn a_lease_counts_from_the_readings_before_its_request() {
 #[test]
 fn a_lease_whose_floor_is_not_applied_moves_no_bound() {
     let mut site = Site::near();
-    site.world.hold(|_, to, it| to == CACHE && it.is_range());
+    site.world.hold(|_, to, _| to == CACHE);
+    site.rounds(ms(300), &ALL);
     site.world.commit(30);
-    site.rounds(ms(3_000), &ALL);
-    assert_eq!(site.warrant().witnesses().count(), 0);
+    let floor = site.world.head().history.mark();
+    for (_, _, message) in &mut site.world.held {
+        if let Message::FromRelay(FromRelay::Grant(grant)) = message {
+            grant.lease.iter_mut().for_each(|lease| lease.floor = floor);
+        }
+    }
+    assert!(deliver_held(&mut site.world, |_, to, it| to == CACHE && !it.is_range()) > 0);
+    assert!(site.is_proved(&ALL));
+    site.pause_in_pieces(site.left() + ms(5));
+    assert_eq!(site.check(&ALL), Finding::Failed);
 }
 
 #[test]
