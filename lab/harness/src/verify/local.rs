@@ -5,10 +5,12 @@ use std::{fs, path::Path, process::ExitCode, time::Duration};
 use anyhow::{Result, ensure};
 use inforce_checker::{RECOVERY_TIME, history::Event};
 use inforce_faults::Proxy;
-use tokio::time::sleep;
+use inforce_index::{Reader, boottime};
+use inforce_protocol::ClockTrust;
+use tokio::time::{Instant, sleep};
 
 use crate::chance;
-use crate::verify::{flags::Args, nemesis, restores, testbed::Testbed};
+use crate::verify::{flags::Args, flags::Layout, nemesis, restores, testbed::Testbed};
 
 pub(crate) fn run(args: Args) -> Result<ExitCode> {
     ensure!(matches!(args.nodes, 3 | 5), "a cluster has 3 or 5 nodes");
@@ -40,6 +42,9 @@ async fn perform(args: &Args, seed: u64, dir: &Path) -> Result<()> {
         let backups = nemesis::run(&testbed, seed, args).await?;
         // Long enough for every server to owe answers again.
         sleep(RECOVERY_TIME + Duration::from_secs(1)).await;
+        if args.geography.separate_hosts && args.layout == Layout::Shared {
+            witnesses_serve(&testbed).await?;
+        }
         Ok(backups)
     };
     let watched_play = async {
@@ -59,4 +64,24 @@ async fn perform(args: &Args, seed: u64, dir: &Path) -> Result<()> {
         testbed.event_log.record(&Event::Failure(testbed.clock.now(), format!("{error:#}")));
     }
     Ok(testbed.event_log.finish()?)
+}
+
+/// Checks stay right if they ask the nodes instead, so a run would not otherwise show that the faults
+/// have struck witnesses that were in use, nor that servers go back to them.
+async fn witnesses_serve(testbed: &Testbed) -> Result<()> {
+    let deadline = Instant::now() + RECOVERY_TIME;
+    for host in (0..testbed.fleet.config().sites).flat_map(|site| testbed.hosts_of(site)) {
+        let server = &testbed.hosts[host].server;
+        let region = Reader::open(&server.cache)?;
+        while region.clock() == ClockTrust::None && region.warrant().testimony(boottime()).is_none()
+        {
+            ensure!(
+                Instant::now() < deadline,
+                "{} has not gone back to its witnesses",
+                server.name
+            );
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+    Ok(())
 }
