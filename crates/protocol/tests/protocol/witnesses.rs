@@ -178,8 +178,12 @@ fn a_lease_counts_from_the_readings_before_its_request() {
 #[test]
 fn a_lease_whose_floor_is_not_applied_moves_no_bound() {
     let mut site = Site::near();
+    let deadline = site.world.caches[0].deadline;
+    while site.world.caches[0].deadline == deadline {
+        site.round(&ALL);
+    }
     site.world.hold(|_, to, _| to == CACHE);
-    site.rounds(ms(300), &ALL);
+    site.rounds(ms(280), &ALL);
     site.world.commit(30);
     let floor = site.world.head().history.mark();
     for (_, _, message) in &mut site.world.held {
