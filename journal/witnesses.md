@@ -36,6 +36,11 @@ One reply may have been under way at the snapshot, and take a step of up to 88 m
 The first design kept 8 rounds of readings under way. One is enough, since a witness that takes over 20 ms is of no use, and it leaves late replies no way to carry a cache across a revert.
 It also left a silent witness trusted. One that was reverted hours later, to a snapshot of the same moment as the server's, would have been in step.
 
+## A new name can keep a server down
+
+At first a cache took a new name whenever it had lost its witnesses, up to once a second. Under QEMU, on one emulated core of a crowded machine, a guest then refused checks for over a minute. Its handshakes stalled it, and each new name cut off those of the last.
+Now a name is kept until it has had leases for 0.5 s, and twice as long after each loss that follows within 5 s, up to a minute. Meanwhile checks ask the nodes, which needs no new name.
+
 ## Where the operator's word is kept
 
 | place | why it lost |

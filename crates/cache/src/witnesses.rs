@@ -4,7 +4,6 @@
 //! request that they could stamp.
 
 use std::net::{SocketAddr, UdpSocket};
-use std::time::Duration;
 
 use inforce_index::machine::fresh_nonce;
 use inforce_index::{Gate, boottime};
@@ -15,9 +14,6 @@ use inforce_protocol::{Incarnation, Moment, RelayId};
 
 use crate::state::new_incarnation;
 
-/// A new name costs new links, which must not add to the overload that made the cache stall.
-const RENAMES_APART: Duration = Duration::from_secs(1);
-
 /// A stranger who floods a socket keeps a turn for no more datagrams than these.
 const MOST_READ: usize = 8;
 
@@ -27,7 +23,6 @@ pub(crate) struct Witnesses {
     seats: [Option<Seat>; WITNESSES],
     nonce: u64,
     next_round: Moment,
-    next_rename: Moment,
     published: Warrant,
 }
 
@@ -70,11 +65,7 @@ impl Witnesses {
         self.next_wake()?;
         let now = boottime();
         (0..WITNESSES).for_each(|nth| self.hear(now, nth, replica));
-        let is_lost = now >= self.next_rename && replica.has_lost_witnesses();
-        let old = is_lost.then(|| {
-            self.next_rename = now + RENAMES_APART;
-            replica.rename(now, new_incarnation())
-        });
+        let old = replica.is_new_name_due(now).then(|| replica.rename(now, new_incarnation()));
         if now >= self.next_round {
             self.next_round = now + READ_EVERY;
             self.nonce = fresh_nonce();

@@ -11,6 +11,7 @@ pub(crate) mod home;
 pub(crate) mod length;
 pub(crate) mod pace;
 mod pacer;
+pub(crate) mod renames;
 pub(crate) mod source;
 pub(crate) mod transit;
 pub(crate) mod tuning;

@@ -239,6 +239,25 @@ fn a_reverted_server_proves_nothing_until_it_has_a_new_name_and_new_leases() {
     assert!(site.is_proved(&[1, 2]));
 }
 
+#[test]
+fn a_server_that_keeps_losing_its_witnesses_keeps_its_leases_and_takes_few_new_names() {
+    let mut site = Site::new([1, 2, 3], ms(85), Settings::default());
+    let (mut renames, mut rounds_with_a_lease) = (0, 0);
+    for _ in 0..3_000 {
+        site.leap(&ALL, STEP);
+        site.round(&ALL);
+        if site.world.caches[0].replica.is_new_name_due(site.world.now) {
+            site.rename_if_lost();
+            renames += 1;
+        }
+        rounds_with_a_lease += usize::from(!site.left().is_zero());
+    }
+    assert!(
+        (2..10).contains(&renames) && rounds_with_a_lease > 2_900,
+        "{renames}, {rounds_with_a_lease}"
+    );
+}
+
 /// The replies are from the run that was undone, and would lead the cache across the gap.
 #[test]
 fn replies_to_earlier_rounds_and_second_replies_carry_no_cache_across_a_revert() {

@@ -190,7 +190,7 @@ impl<I: Index> Process<I> {
     /// C11, Q5: after a break in the host's clock or the witnesses', it goes on under a new name.
     fn watch_host(&mut self, env: &mut Env, host: &Host) {
         // The real driver carries out every effect before it looks again. This one may be paused first.
-        let is_lost = self.replica.has_lost_witnesses();
+        let is_lost = self.replica.is_new_name_due(host.clock.read(env.now));
         if self.old_name.is_none() && (is_lost || self.rounds.has_break(env, host, &self.region)) {
             env.tally.add(Count::NewNamesForLostWitnesses, is_lost.into());
             self.incarnation = self.holds.mark(new_incarnation(env, host));

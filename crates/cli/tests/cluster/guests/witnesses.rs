@@ -48,11 +48,10 @@ async fn a_guest_with_witnesses_allows_nothing_that_was_revoked_meanwhile() {
     boot(0, Placement::Separate).await.allows_nothing_revoked("none").await;
 }
 
-/// These two have one boot id.
 #[tokio::test]
 #[ignore = "needs QEMU: run `cargo xtask test guests`"]
-async fn nor_does_one_that_is_paused_and_reverted_with_the_witnesses_of_one_machine() {
-    boot(2, Placement::Separate).await.allows_nothing_revoked("none").await;
+async fn nor_does_one_that_is_paused_and_reverted_with_a_witness() {
+    boot(1, Placement::Separate).await.allows_nothing_revoked("none").await;
 }
 
 /// This breaks the stated assumption, and so shows that the other tests could fail.

@@ -118,6 +118,7 @@ async fn a_node_hands_out_no_certificate_that_it_dated_before_its_first_lease() 
     let proof = Certificate {
         is_scoped: false,
         may_hold: false,
+        placement: Default::default(),
         id: generation.id(server),
         holder: Identity::Enrolling(server),
         generation: Some(generation),
