@@ -1,5 +1,7 @@
 //! A reader that asks for its own proofs (Q6, Q7), with the tests playing the nodes.
 
+mod witnesses;
+
 use std::net::{SocketAddr, UdpSocket};
 use std::thread;
 use std::time::Duration;
