@@ -24,7 +24,7 @@ const LEAST_SLACK: Duration = HEARTBEAT;
 const MOST_SLACK: Duration = Duration::from_millis(400);
 
 /// Slack covers so many times the median server's worst delay, and so many times the queueing.
-const TIMES_WORST: u32 = 2;
+const TIMES_WORST: f64 = 1.5;
 const TIMES_QUEUEING: u32 = 4;
 
 /// A longer round means that machines are crowded, and that any of them may stall for several rounds.
@@ -114,10 +114,10 @@ pub(crate) fn relay_renews_every(longest: Duration, distance: Duration, relays: 
 }
 
 /// What such a relay asks for, so as to grant the `longest` that its caches get until its next renewal has
-/// come. If that is late it grants less, so its caches' slack is its own too. A long line needs more, for a
-/// packet that is lost and sent again.
+/// come. If that is late it grants less, so its caches' slack is its own too. The second round trip is for
+/// a packet that is lost.
 pub(crate) fn asked_by_relay(longest: Duration, distance: Duration, every: Duration) -> Duration {
-    with_usable(longest + every + 2 * distance + distance.min(SHORTEST_LEASE)).min(MAX_LEASE)
+    with_usable(longest + every + 2 * distance).min(MAX_LEASE)
 }
 
 /// What one of a relay's threads goes by when it gives a cache's lease its length.
@@ -146,7 +146,7 @@ impl Lengths {
     /// Returns the slack that a median server's `worst` delay and the present `queueing` call for. A delay
     /// of more than a long lease is an outage, and counts as no more.
     pub(super) fn measure(&mut self, worst: Duration, queueing: Duration) -> Duration {
-        let for_worst = worst.min(DEFAULT_LONGEST_LEASE) * TIMES_WORST;
+        let for_worst = worst.min(DEFAULT_LONGEST_LEASE).mul_f64(TIMES_WORST);
         self.measured = for_worst.max(queueing * TIMES_QUEUEING).clamp(LEAST_SLACK, MOST_SLACK);
         self.measured
     }
