@@ -94,13 +94,15 @@ impl Pacer {
         (for_turns + added.min(MOST_ADDED_EACH * caches)).max(spread(outlook)).min(LONGEST_ROUND)
     }
 
-    /// Keeps the fleet's beat, or only every nth of them if it needs n times as long.
+    /// Keeps the fleet's beat, or only every nth of them if it needs n times as long. If its turns take
+    /// longer than a beat, each round follows the last at once.
     pub(super) fn follow(&mut self, outlook: &Outlook, place: f64) {
         let beat = outlook.fleet.beat.min(LONGEST_ROUND);
         self.beat.offset = spread(outlook).mul_f64(place);
         let unit = beat.max(MOST_ADDED_EACH);
         let needed = self.needed_beat(outlook).min(self.beat_for(outlook, self.followers));
-        self.beat.period = (unit * needed.div_duration_f64(unit) as u32).max(beat);
+        let period = (unit * needed.div_duration_f64(unit) as u32).max(beat);
+        self.beat.period = if period > self.quickest_sweep() { period } else { Duration::ZERO };
     }
 
     /// The earliest turn that is free.
