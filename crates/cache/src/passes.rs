@@ -1,19 +1,22 @@
 //! Keeps a pass from each of a cache's relays and nodes, and finds out who answers datagrams (Q6).
 //!
 //! A task for each fetches the pass over a link that it then closes, so a site's servers hold no more
-//! links to the nodes than before. It tries the pass once a second. A machine that has started again
+//! links to the nodes than before. It tries the pass every so often. A machine that has started again
 //! is as silent to an old pass as a firewall is, so after two silences the task fetches it again. Only
 //! those that answer are given to the workers, who therefore lose no time where datagrams are blocked.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::mem::replace;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_index::machine::fresh_nonce;
 use inforce_link::{Dialer, HANDSHAKE_TIMEOUT, LinkError, Placement, Purpose, Tenure};
-use inforce_protocol::proof::{Contact, DATAGRAM_BYTES, Issued, Pass, Reply, Role, Weight};
+use inforce_protocol::proof::{
+    Contact, DATAGRAM_BYTES, Issued, Pass, Reply, Role, Thinning, Weight,
+};
 use inforce_protocol::{Backoff, RelayId, Roster};
 use tokio::net::UdpSocket;
 use tokio::sync::watch;
@@ -25,6 +28,10 @@ use crate::{Upstream, backoff};
 
 /// A machine that has lately come or gone is tried sooner.
 const PROBES: Backoff = Backoff::new(Duration::from_millis(30), Duration::from_secs(1));
+
+/// For the nodes of a server that has a site. In the largest fleet, these come to 1,250 a second.
+const RARE_PROBES: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
+
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 const SILENCES: u32 = 2;
 
@@ -65,6 +72,7 @@ struct Held {
 struct Entry {
     held: Option<Arc<Held>>,
     reach: Reach,
+    thinning: Thinning,
     /// Drawn at random, so that a fleet spreads over machines that are equally near.
     rank: u32,
 }
@@ -86,9 +94,17 @@ impl Passes {
         self.kept.retain(|upstream, _| wanted.contains(upstream));
         for upstream in wanted {
             self.kept.entry(upstream.clone()).or_insert_with(|| {
-                let entry = Entry { held: None, reach: Reach::NoPass, rank: rand::random() };
+                let entry = Entry {
+                    held: None,
+                    reach: Reach::NoPass,
+                    thinning: Thinning::NONE,
+                    rank: rand::random(),
+                };
                 let (entry, seen) = watch::channel(entry);
-                let keeper = Keeper { entry, door: self.door.clone() };
+                let is_remote =
+                    upstream.site.is_none() && wanted.iter().any(|it| it.site.is_some());
+                let probes = if is_remote { RARE_PROBES } else { PROBES };
+                let keeper = Keeper { entry, probes, door: self.door.clone() };
                 let task = tokio::spawn(keeper.run(self.dialer.clone(), upstream.clone()));
                 (seen, AbortOnDropHandle::new(task))
             });
@@ -103,13 +119,17 @@ impl Passes {
     /// Those that answer and are not revoked, the nearest first, each with its role under `roster`.
     pub(crate) fn contacts(&mut self, roster: &Roster) -> Vec<(RelayId, Contact)> {
         let mut found = Vec::from_iter(self.kept.iter_mut().filter_map(|(upstream, (seen, _))| {
-            let Entry { held, reach, rank } = seen.borrow_and_update().clone();
+            let Entry { held, reach, thinning, rank } = seen.borrow_and_update().clone();
             let Held { address, pass, .. } = *held.filter(|it| !it.tenure.is_revoked())?;
             let Reach::Answers { round_trip, is_steady } = reach else { return None };
             let is_voter = matches!(upstream.id(), RelayId::Node(node) if roster.0.contains(&node));
             let role = if is_voter { Role::Voter } else { Role::Relay };
             let order = (round_trip.as_micros() / EQUALLY_NEAR.as_micros(), rank);
-            Some((order, upstream.id(), Contact { address, pass, role, is_steady, round_trip }))
+            Some((
+                order,
+                upstream.id(),
+                Contact { address, pass, role, is_steady, round_trip, thinning },
+            ))
         }));
         found.sort_unstable_by_key(|(order, ..)| *order);
         found.into_iter().map(|(_, id, contact)| (id, contact)).collect()
@@ -129,6 +149,7 @@ impl Passes {
 
 struct Keeper {
     entry: watch::Sender<Entry>,
+    probes: Backoff,
     door: Door,
 }
 
@@ -180,6 +201,8 @@ impl Keeper {
                 latest[0] = sent.elapsed();
                 let round_trip = latest.into_iter().fold(Duration::MAX, Duration::min);
                 let is_steady = reply.statement.is_some_and(|it| it.weight == Weight::Whole);
+                let thinning = reply.thinning;
+                self.entry.send_if_modified(|it| replace(&mut it.thinning, thinning) != thinning);
                 self.note(Reach::Answers { round_trip, is_steady });
                 (has_answered, silences) = (true, 0);
             } else {
@@ -190,7 +213,7 @@ impl Keeper {
                     self.note(silent);
                 }
             }
-            sleep_until(sent + PROBES.delay(unchanged)).await;
+            sleep_until(sent + self.probes.delay(unchanged)).await;
             unchanged = unchanged.saturating_add(1);
         }
         has_answered
@@ -199,7 +222,7 @@ impl Keeper {
     /// A new round trip can wait for the cache's next turn.
     fn note(&self, reach: Reach) {
         let last = self.entry.borrow().reach;
-        self.entry.send_if_modified(|it| std::mem::replace(&mut it.reach, reach) != reach);
+        self.entry.send_if_modified(|it| replace(&mut it.reach, reach) != reach);
         if std::mem::discriminant(&last) != std::mem::discriminant(&reach) {
             self.door.ring();
         }

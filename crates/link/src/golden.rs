@@ -1,7 +1,7 @@
 //! The formats of links, and of what caches and nodes say on them, held to their golden file.
 
 use inforce_golden::Golden;
-use inforce_protocol::proof::{Issued, Pass, Reading, Reply, Statement, Weight};
+use inforce_protocol::proof::{Issued, Pass, Reading, Reply, Statement, Thinning, Weight};
 use inforce_protocol::sharing::{Digests, Fallback, Offer, Source, Ticket};
 use inforce_protocol::{
     Foundings, FromFeeder, FromNode, FromRelay, Head, Mark, Moment, Origin, Position,
@@ -18,7 +18,7 @@ fn reply() -> Reply {
     let floor = Mark { position: Position(5), hash: 6 };
     let statement = Statement { origin: Origin(4), floor, unix_ms: 8, weight: Weight::Vote };
     let reading = Reading { start: 1, boot: 2, at: Moment(3) };
-    Reply { nonce: 9, reading, statement: Some(statement) }
+    Reply { nonce: 9, reading, statement: Some(statement), thinning: Thinning::of(2) }
 }
 
 #[test]

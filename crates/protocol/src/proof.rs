@@ -13,12 +13,14 @@
 mod contacts;
 mod datagram;
 mod peers;
+mod thinning;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::contacts::{Contact, Contacts, MAX_CONTACTS, Role};
 pub use self::datagram::{DATAGRAM_BYTES, Datagram, Pass, ticket_of};
 pub use self::peers::PeerFloors;
+pub use self::thinning::{Demand, Thinning};
 pub use crate::witness::Reading;
 use crate::{Mark, Moment, Origin, WallTime};
 
@@ -38,6 +40,8 @@ pub struct Reply {
     pub reading: Reading,
     /// A machine that is starting, retired or without leases has none.
     pub statement: Option<Statement>,
+    /// What share of the checks the machine can take.
+    pub thinning: Thinning,
 }
 
 /// An empty lease (N6).

@@ -17,7 +17,8 @@ use inforce_index::machine::{boot_id, fresh_nonce};
 use inforce_link::{Link, LinkError, Tenure};
 use inforce_protocol::CertificateId;
 use inforce_protocol::proof::{
-    Basis, DATAGRAM_BYTES, Datagram, Issued, Pass, Reading, Reply, Statement, Weight, ticket_of,
+    Basis, DATAGRAM_BYTES, Datagram, Demand, Issued, Pass, Reading, Reply, Statement, Weight,
+    ticket_of,
 };
 use parking_lot::RwLock;
 
@@ -31,6 +32,7 @@ const CORES_A_THREAD: usize = 4;
 pub(crate) struct Responder {
     basis: ArcSwapOption<Basis>,
     passes: RwLock<Passes>,
+    demand: Demand,
     start: u64,
     boot: AtomicU64,
 }
@@ -45,7 +47,13 @@ struct Passes {
 impl Responder {
     pub(crate) fn new() -> io::Result<Self> {
         let (basis, passes) = Default::default();
-        Ok(Self { basis, passes, start: fresh_nonce(), boot: boot_id()?.into() })
+        Ok(Self {
+            basis,
+            passes,
+            demand: Demand::new(cores()),
+            start: fresh_nonce(),
+            boot: boot_id()?.into(),
+        })
     }
 
     /// Q6a: call it under the hub's lock, before any report that `basis` covers is sent.
@@ -77,6 +85,10 @@ impl Responder {
     }
 }
 
+fn cores() -> usize {
+    available_parallelism().map_or(1, usize::from)
+}
+
 impl Relay {
     /// Gives the server on `link` its pass.
     pub async fn issue_pass(&self, mut link: Link) -> Result<(), LinkError> {
@@ -94,8 +106,7 @@ impl Relay {
                 return Ok(());
             }
         };
-        let cores = available_parallelism().map_or(1, usize::from);
-        for _ in 0..(cores / CORES_A_THREAD).clamp(1, MOST_THREADS) {
+        for _ in 0..(cores() / CORES_A_THREAD).clamp(1, MOST_THREADS) {
             let (relay, socket) = (Arc::clone(self), Arc::clone(&socket));
             thread::Builder::new().name("proofs".into()).spawn(move || relay.respond(&socket))?;
         }
@@ -118,9 +129,10 @@ impl Relay {
     fn reply_to(&self, request: &[u8]) -> Option<Datagram> {
         let Responder { start, ref boot, .. } = self.responder;
         let pass = self.responder.pass_of(request)?;
-        let nonce = pass.open_request(request)?;
+        let (nonce, picked) = pass.open_request(request)?;
         let reading = Reading { start, boot: boot.load(Relaxed), at: boottime() };
-        Some(pass.reply(&Reply { nonce, reading, statement: self.statement() }))
+        let thinning = self.responder.demand.count(reading.at, picked);
+        Some(pass.reply(&Reply { nonce, reading, statement: self.statement(), thinning }))
     }
 
     /// A majority's word if the relay holds it, and otherwise that of its own node.

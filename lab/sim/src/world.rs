@@ -13,7 +13,7 @@ mod witnesses;
 
 use std::time::Duration;
 
-use inforce_protocol::proof::{Reading, Reply};
+use inforce_protocol::proof::{Reading, Reply, Thinning};
 use inforce_protocol::{DEFAULT_LONGEST_LEASE, MAX_LEASE, Position};
 use strum::VariantArray;
 
@@ -293,7 +293,8 @@ impl<M: Model> World<M> {
             RelayAt::Station(_) => None,
         });
         if statement.is_some() {
-            let reply = Reply { nonce, reading: Reading::default(), statement };
+            let reply =
+                Reply { nonce, reading: Reading::default(), statement, thinning: Thinning::NONE };
             self.env.send_datagram(
                 at.party(),
                 Party::Server(server),

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use inforce_protocol::Moment;
-use inforce_protocol::proof::{Contact, Contacts, DATAGRAM_BYTES, MAX_CONTACTS, Pass, Reply};
+use inforce_protocol::proof::{
+    Contact, Contacts, DATAGRAM_BYTES, MAX_CONTACTS, Pass, Reply, Thinning,
+};
 use inforce_protocol::witness::{Finding, Testimony, WITNESSES};
 
 use super::table::{self, as_v6};
@@ -32,6 +34,8 @@ pub(super) struct Line {
     /// With whether it is for IPv6, which then reaches both families.
     socket: Option<(Arc<UdpSocket>, bool)>,
     nonce: u64,
+    /// What admitted this proof. Unless that is everything, some machine is busy, and gets no hedge.
+    thinning: Thinning,
     asked: ArrayVec<(Pass, Option<Reply>), { 2 * MAX_CONTACTS }>,
     /// How many of those were asked before the hedge, once that has been sent.
     before_hedge: Option<usize>,
@@ -73,6 +77,7 @@ impl Line {
         region: &Region,
         contacts: &Contacts,
         shunned: u64,
+        thinning: Thinning,
     ) -> Option<Moment> {
         let needs_v6 = contacts.list.iter().any(|it| it.address.is_ipv6());
         if self.socket.as_ref().is_none_or(|&(_, is_v6)| needs_v6 && !is_v6) {
@@ -81,6 +86,7 @@ impl Line {
         let drawn = boottime();
         self.hearing = Hearing::open(region, contacts, drawn, shunned);
         self.nonce = fresh_nonce();
+        self.thinning = thinning;
         self.asked.clear();
         self.before_hedge = None;
         self.due = drawn
@@ -97,8 +103,9 @@ impl Line {
         let mut longest = Duration::ZERO;
         for Contact { address, pass, round_trip, .. } in contacts {
             let mapped = SocketAddr::from((as_v6(address.ip()), address.port()));
+            let request = pass.picked_request(self.nonce, self.thinning);
             // A datagram that cannot be sent is one that is lost.
-            _ = socket.send_to(&pass.request(self.nonce), if *is_v6 { &mapped } else { address });
+            _ = socket.send_to(&request, if *is_v6 { &mapped } else { address });
             self.asked.push((*pass, None));
             longest = longest.max(*round_trip);
         }
@@ -156,16 +163,28 @@ impl Line {
         if let Some(hearing) = self.hearing.as_mut().filter(|it| is_due && !it.is_hedged) {
             hearing.is_hedged = true;
             let witnesses = hearing.contacts();
-            self.due = now + self.ask(&witnesses[2..]) + LAST_CHANCE;
+            self.due = now + self.hedge(&witnesses[2..]);
         }
         if self.before_hedge.is_none() && (now >= self.due || self.is_answered()) {
             let contacts = table::read(region);
             let is_new = |it: &&Contact| self.asked.iter().all(|(pass, _)| *pass != it.pass);
             let others = ArrayVec::<_, MAX_CONTACTS>::from_iter(contacts.useful().filter(is_new));
             self.before_hedge = Some(self.asked.len());
-            self.due = now + self.ask(others) + LAST_CHANCE;
+            self.due = now + self.hedge(others);
         }
         now < self.due && !self.is_answered()
+    }
+
+    /// Asks those of `others` that have room for it. Returns how long to wait for them.
+    fn hedge<'a>(&mut self, others: impl IntoIterator<Item = &'a Contact>) -> Duration {
+        let thinning = self.told().unwrap_or_default().max(self.thinning);
+        let has_room = |it: &&Contact| it.thinning.max(thinning) == Thinning::NONE;
+        self.ask(others.into_iter().filter(has_room)) + LAST_CHANCE
+    }
+
+    /// The share of the checks that all can take who have replied, if any have.
+    pub(super) fn told(&self) -> Option<Thinning> {
+        self.asked.iter().filter_map(|(_, heard)| heard.map(|it| it.thinning)).max()
     }
 
     /// When to look again if no reply comes. One that has come may become good as the cache catches up.

@@ -10,13 +10,14 @@
 //! proof reads the replies, and sends the hedge. A forked child starts afresh.
 
 use std::net::UdpSocket;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use inforce_protocol::Moment;
+use inforce_protocol::proof::{Contacts, Thinning};
 
 use super::line::Line;
 use super::table;
@@ -33,6 +34,9 @@ const SHUN_FOR: Duration = Duration::from_secs(1);
 /// A line may be taken from a proof that nobody has attended to for this long after that was due.
 const ABANDONED_AFTER: Duration = Duration::from_millis(10);
 
+/// How long a reply's thinning counts for more than the one in the region.
+const TOLD_FOR: Duration = Duration::from_secs(1);
+
 /// How soon to look again at a proof whose replies another thread is reading.
 const SOON: Duration = Duration::from_micros(100);
 
@@ -43,7 +47,7 @@ pub(crate) enum Progress {
     UnderWay(Readiness),
     /// Only a round can be counted on, though late replies may still do.
     Stuck,
-    /// There is nobody to ask.
+    /// There is nobody to ask, or nobody who has room for this check.
     Impossible,
 }
 
@@ -69,8 +73,11 @@ struct Lines {
     lines: [Mutex<Line>; LINES],
     /// The ticket of the last machine that was silent, and until when that matters.
     shunned: [AtomicU64; 2],
-    /// Whether a proof has had no reply at all since the last was completed. Datagrams may be blocked.
-    is_failing: AtomicBool,
+    /// The thinning in the last replies, and until when that is newer than what the agent has heard.
+    told: [AtomicU64; 2],
+    /// While no reply comes at all, the line of the latest proof. Datagrams may be blocked, or the
+    /// machines swamped. Otherwise it is [`LINES`].
+    unanswered: AtomicUsize,
 }
 
 impl Prover {
@@ -106,7 +113,8 @@ impl Lines {
             drawn: Default::default(),
             lines: Default::default(),
             shunned: Default::default(),
-            is_failing: AtomicBool::new(false),
+            told: Default::default(),
+            unanswered: AtomicUsize::new(LINES),
         })
     }
 
@@ -118,13 +126,13 @@ impl Lines {
         if let Some((_, index)) = drawn.clone().filter(|&(drawn, _)| drawn > since.0).min() {
             return self.follow(region, index, since, patience);
         }
-        self.begin(region).unwrap_or_else(|| {
+        self.begin(region, since).unwrap_or_else(|| {
             // The newest proof, once it is complete, frees every line.
             let (_, newest) = drawn.max().expect("there are lines");
             match self.follow(region, newest, since, patience) {
-                Progress::Stuck if self.is_failing.load(Relaxed) => Progress::Stuck,
+                Progress::Stuck if self.is_failing() => Progress::Stuck,
                 under_way @ Progress::UnderWay(_) => under_way,
-                _ => self.begin(region).unwrap_or(Progress::Stuck),
+                _ => self.begin(region, since).unwrap_or(Progress::Stuck),
             }
         })
     }
@@ -135,31 +143,63 @@ impl Lines {
     }
 
     /// Begins a proof, unless every line has one under way.
-    fn begin(&self, region: &Region) -> Option<Progress> {
+    fn begin(&self, region: &Region, since: Moment) -> Option<Progress> {
         let contacts = table::read(region);
         if contacts.are_useless() {
             return Some(Progress::Impossible);
         }
         let now = boottime();
+        let thinning = self.thinning(region, &contacts, now);
+        if !thinning.admits(since) {
+            return Some(Progress::Impossible);
+        }
         let is_spent = |index: usize| self.drawn[index].load(Relaxed) <= self.proved.load(Relaxed);
         let claim = |index: usize| {
             let mut line = self.lines[index].try_lock().ok()?;
             // Nobody may be waiting for this one, so its replies may have come long ago.
             let is_abandoned = !is_spent(index) && now >= line.due + ABANDONED_AFTER;
-            let may_have_healed = index == 0 && self.is_failing.load(Relaxed);
-            if (is_abandoned || may_have_healed) && line.hear(region) {
+            if is_abandoned && line.hear(region) {
                 self.complete(index, &line);
             }
             (is_abandoned || is_spent(index)).then_some((index, line))
         };
         let (index, mut line) = (0..LINES).find_map(claim)?;
         let [ticket, until] = self.shunned.each_ref().map(|it| it.load(Relaxed));
-        let Some(drawn) = line.begin(region, &contacts, if now.0 < until { ticket } else { 0 })
-        else {
+        let shunned = if now.0 < until { ticket } else { 0 };
+        let Some(drawn) = line.begin(region, &contacts, shunned, thinning) else {
             return Some(Progress::Impossible);
         };
         self.drawn[index].store(drawn.0, Relaxed);
+        if self.is_failing() {
+            self.unanswered.store(index, Relaxed);
+        }
         Some(self.under_way(&line))
+    }
+
+    /// What share of its checks this process may put to the machines.
+    fn thinning(&self, region: &Region, contacts: &Contacts, now: Moment) -> Thinning {
+        let index = self.unanswered.load(Relaxed);
+        if let Some(mut line) = self.lines.get(index).and_then(|it| it.try_lock().ok()) {
+            match line.hear(region) {
+                true => self.complete(index, &line),
+                false => self.note_replies(&line),
+            }
+        }
+        let [told, until] = self.told.each_ref().map(|it| it.load(Relaxed));
+        let known = if now.0 < until { Thinning::of(told as u8) } else { contacts.thinning() };
+        if self.is_failing() { known.max(Thinning::AFTER_SILENCE) } else { known }
+    }
+
+    fn is_failing(&self) -> bool {
+        self.unanswered.load(Relaxed) < LINES
+    }
+
+    fn note_replies(&self, line: &Line) {
+        if let Some(thinning) = line.told() {
+            self.told[0].store(thinning.get().into(), Relaxed);
+            self.told[1].store((boottime() + TOLD_FOR).0, Relaxed);
+            self.unanswered.store(LINES, Relaxed);
+        }
     }
 
     /// Reads the replies on one line, and waits for them if it has the `patience`.
@@ -173,7 +213,7 @@ impl Lines {
                 return Progress::Proved;
             }
             let left = line.next_look().min(end).since(boottime());
-            let is_awaited = !line.is_answered() && !self.is_failing.load(Relaxed);
+            let is_awaited = !line.is_answered() && !self.is_failing();
             if let Some(socket) = line.socket().filter(|_| is_awaited && !left.is_zero()) {
                 os::await_datagram(socket, left);
             }
@@ -182,10 +222,13 @@ impl Lines {
                 return if self.has_proved(since) { Progress::Proved } else { Progress::Stuck };
             }
             if !line.hedge_if_due(region) {
-                self.is_failing.fetch_or(!line.has_heard(), Relaxed);
+                match line.has_heard() {
+                    true => self.note_replies(&line),
+                    false => self.unanswered.store(index, Relaxed),
+                }
                 return Progress::Stuck;
             }
-            if boottime() >= end || self.is_failing.load(Relaxed) {
+            if boottime() >= end || self.is_failing() {
                 return self.under_way(&line);
             }
         }
@@ -203,7 +246,7 @@ impl Lines {
         if self.proved.fetch_max(drawn, AcqRel) < drawn {
             self.completed.fetch_add(1, Relaxed);
         }
-        self.is_failing.store(false, Release);
+        self.note_replies(line);
         if let Some(ticket) = line.laggard() {
             self.shunned[0].store(ticket, Relaxed);
             self.shunned[1].store((boottime() + SHUN_FOR).0, Relaxed);
@@ -212,7 +255,7 @@ impl Lines {
 
     /// While proofs fail, no check waits for one before it calls for a round.
     fn under_way(&self, line: &Line) -> Progress {
-        if self.is_failing.load(Relaxed) {
+        if self.is_failing() {
             return Progress::Stuck;
         }
         let socket = line.socket().cloned();

@@ -8,7 +8,7 @@
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use inforce_protocol::proof::{Contact, Contacts, MAX_CONTACTS, Pass, Role};
+use inforce_protocol::proof::{Contact, Contacts, MAX_CONTACTS, Pass, Role, Thinning};
 use inforce_protocol::{Origin, Position};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -61,13 +61,16 @@ pub(crate) fn read(region: &Region) -> Contacts {
 }
 
 fn encode(
-    Contact { address, pass, role, is_steady, round_trip }: &Contact,
+    Contact { address, pass, role, is_steady, round_trip, thinning }: &Contact,
 ) -> [u64; CONTACT_WORDS] {
     let [high, low] = split(as_v6(address.ip()).octets());
     let [first, second] = split(pass.key);
     let micros = u64::from(u32::try_from(round_trip.as_micros()).unwrap_or(u32::MAX));
     let seat = if let Role::Witness(nth) = role { 1 + u64::from(*nth) } else { 0 };
-    let flags = u64::from(*role == Role::Voter) | u64::from(*is_steady) << 1 | seat << 8;
+    let flags = u64::from(*role == Role::Voter)
+        | u64::from(*is_steady) << 1
+        | u64::from(thinning.get()) << 2
+        | seat << 8;
     [high, low, micros << 32 | flags << 16 | u64::from(address.port()), pass.ticket, first, second]
 }
 
@@ -82,6 +85,7 @@ fn decode(&[high, low, rest, ticket, first, second]: &[u64; CONTACT_WORDS]) -> C
         },
         is_steady: rest >> 17 & 1 == 1,
         round_trip: Duration::from_micros(rest >> 32),
+        thinning: Thinning::of((rest >> 18 & 0x3f) as u8),
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use inforce_index::machine::MachineClock;
 use inforce_index::{Began, Proof, Question, ReadError, Reader, Writer, boottime};
 use inforce_protocol::proof::{
-    Contact, Contacts, DATAGRAM_BYTES, Pass, Reading, Reply, Role, Statement, Weight,
+    Contact, Contacts, DATAGRAM_BYTES, Pass, Reading, Reply, Role, Statement, Thinning, Weight,
 };
 use inforce_protocol::{Mark, Moment, Origin, Position};
 
@@ -24,6 +24,7 @@ const FAR: Duration = Duration::from_secs(60);
 struct Node {
     socket: UdpSocket,
     pass: Pass,
+    thinning: Thinning,
 }
 
 /// A request that a node has read.
@@ -37,13 +38,13 @@ impl Node {
     fn new(ticket: u64) -> Self {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
-        Self { socket, pass: Pass { ticket, key: [ticket as u8; 16] } }
+        Self { socket, pass: Pass { ticket, key: [ticket as u8; 16] }, thinning: Thinning::NONE }
     }
 
     fn read(&self) -> Asked {
         let mut bytes = [0; DATAGRAM_BYTES];
         let (_, by) = self.socket.recv_from(&mut bytes).expect("it is asked");
-        Asked { nonce: self.pass.open_request(&bytes).unwrap(), by }
+        Asked { nonce: self.pass.open_request(&bytes).unwrap().0, by }
     }
 
     fn is_asked(&self) -> bool {
@@ -56,7 +57,12 @@ impl Node {
     fn reply(&self, Asked { nonce, by }: Asked, floor: u64) {
         let floor = Mark { position: Position(floor), hash: 0 };
         let statement = Statement { origin: Origin(1), floor, unix_ms: 0, weight: Weight::Vote };
-        let reply = Reply { nonce, reading: Reading::default(), statement: Some(statement) };
+        let reply = Reply {
+            nonce,
+            reading: Reading::default(),
+            statement: Some(statement),
+            thinning: self.thinning,
+        };
         self.socket.send_to(&self.pass.reply(&reply), by).unwrap();
     }
 
@@ -74,6 +80,7 @@ fn contacts(nodes: &[Node], round_trip: Duration) -> Contacts {
         role: Role::Voter,
         is_steady: false,
         round_trip,
+        thinning: Thinning::NONE,
     };
     let list = nodes.iter().map(contact).collect();
     Contacts { origin: Origin(1), from: Position::ZERO, era: 0, voters: nodes.len(), list }
@@ -208,8 +215,44 @@ fn a_proof_does_not_stand_in_for_a_deadline() {
 }
 
 #[test]
-fn a_check_whose_datagrams_are_lost_calls_for_a_round() {
-    let (writer, reader, _nodes) = guest(Duration::ZERO);
+fn checks_whose_datagrams_are_lost_call_for_rounds_and_send_few_more() {
+    let (writer, reader, nodes) = guest(Duration::ZERO);
+    let sent = sent_while_only_rounds_answer(&writer, &reader, &nodes);
+    assert!(sent.iter().all(|sent| (1..100).contains(sent)), "{sent:?}");
+}
+
+#[test]
+fn a_busy_node_is_asked_by_few_checks_and_by_no_hedge() {
+    for is_known_to_agent in [false, true] {
+        let (writer, reader, mut nodes) = guest(FAR);
+        let mut contacts = contacts(&nodes, Duration::ZERO);
+        if is_known_to_agent {
+            contacts.list[0].thinning = Thinning::of(6);
+        } else {
+            nodes[0].thinning = Thinning::of(6);
+            let mut began = begin(&reader);
+            nodes[..2].iter().for_each(|node| _ = node.answer(1));
+            assert_eq!(finish(&reader, &mut began, FAR), Ok(true));
+        }
+        writer.gate().set_contacts(&contacts);
+        let asks = |_: &u32| {
+            attempt(&reader, &mut Began::default()).unwrap_err();
+            nodes[0].is_asked().then(|| nodes[0].read()).is_some()
+        };
+        let asked = (0..100).filter(asks).count();
+        assert!(asked < 12, "{asked} of 100");
+        if is_known_to_agent {
+            assert_eq!(sent_while_only_rounds_answer(&writer, &reader, &nodes)[2], 0);
+        }
+    }
+}
+
+/// How many requests each node gets from 400 checks.
+fn sent_while_only_rounds_answer(
+    writer: &Writer,
+    reader: &Reader,
+    nodes: &[Node; 3],
+) -> [usize; 3] {
     let gate = writer.gate();
     let bell = gate.bell();
     let agent = thread::spawn(move || {
@@ -218,12 +261,16 @@ fn a_check_whose_datagrams_are_lost_calls_for_a_round() {
             gate.set_confirmed(round);
         });
     });
-    for _ in 0..100 {
-        assert_eq!(check(&reader), Ok(true));
+    let mut sent = [0; 3];
+    for _ in 0..400 {
+        assert_eq!(check(reader), Ok(true));
+        for (node, sent) in nodes.iter().zip(&mut sent) {
+            *sent += std::iter::from_fn(|| node.is_asked().then(|| node.read())).count();
+        }
     }
     writer.gate().close();
     agent.join().unwrap();
-    assert_eq!(reader.proofs(), 0);
+    sent
 }
 
 #[test]
@@ -272,7 +319,7 @@ fn more_threads_than_sockets_are_all_answered() {
             scope.spawn(|| {
                 let mut bytes = [0; DATAGRAM_BYTES];
                 while let Ok((DATAGRAM_BYTES, by)) = node.socket.recv_from(&mut bytes) {
-                    node.reply(Asked { nonce: node.pass.open_request(&bytes).unwrap(), by }, 1);
+                    node.reply(Asked { nonce: node.pass.open_request(&bytes).unwrap().0, by }, 1);
                 }
             });
         }
@@ -291,7 +338,13 @@ fn the_table_is_read_as_it_was_written_and_outlasts_the_records_around_it() {
     let (mut writer, reader, nodes) = guest(FAR);
     let mut written = Contacts { from: Position(3), era: 4, ..contacts(&nodes, FAR) };
     let address = "[2001:db8::1]:7".parse().unwrap();
-    written.list[2] = Contact { address, role: Role::Relay, is_steady: true, ..written.list[2] };
+    written.list[2] = Contact {
+        address,
+        role: Role::Relay,
+        is_steady: true,
+        thinning: Thinning::of(15),
+        ..written.list[2]
+    };
     writer.gate().set_contacts(&written);
     (0..100).for_each(|nth| apply(&mut writer, &ana_reads_chart(nth % 2 == 0)));
     assert_eq!(reader.contacts(), written);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 
-use super::{Pass, Reply, Statement, Weight};
+use super::{Pass, Reply, Statement, Thinning, Weight};
 use crate::{Head, Origin, Position};
 
 /// Room for a site's relays and a large roster. Any beyond these are not asked.
@@ -27,6 +27,8 @@ pub struct Contact {
     pub is_steady: bool,
     /// How long its replies have lately taken.
     pub round_trip: Duration,
+    /// What share of the checks it last said that it can take.
+    pub thinning: Thinning,
 }
 
 /// Whether a contact's statement is a vote.
@@ -80,6 +82,13 @@ impl Contacts {
     /// The witness that has this place.
     pub fn witness(&self, nth: usize) -> Option<&Contact> {
         self.list.iter().find(|it| it.role == Role::Witness(nth as u8))
+    }
+
+    /// The share of the checks that all can take who would be asked first.
+    pub fn thinning(&self) -> Thinning {
+        let witnesses = self.list.iter().filter(|it| matches!(it.role, Role::Witness(_)));
+        let of_others = || self.useful().map(|it| it.thinning).max();
+        witnesses.map(|it| it.thinning).max().or_else(of_others).unwrap_or_default()
     }
 
     /// Whether there is nobody whose reply could count.

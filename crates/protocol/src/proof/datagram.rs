@@ -2,7 +2,7 @@
 //!
 //! | word | request | reply |
 //! | --- | --- | --- |
-//! | 0 | its kind | its kind, plus the statement's weight |
+//! | 0 | its kind, and the thinning that picked it | its kind, the thinning for the next, and the statement's weight |
 //! | 1, 2 | the ticket and the nonce | the same |
 //! | 3 to 5 | zero | the reading: start, boot and time |
 //! | 6 to 9 | zero | the statement: origin, floor, the floor's hash and wall clock |
@@ -16,7 +16,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
 
-use super::{Reading, Reply, Statement, Weight};
+use super::{Reading, Reply, Statement, Thinning, Weight};
 use crate::{Mark, Moment, Origin, Position};
 
 /// The size of every request and every reply.
@@ -32,7 +32,7 @@ type Body = [u64; BODY_BYTES / 8];
 const REQUEST: u64 = u64::from_be_bytes(*b"infQ1?\0\0");
 const REPLY: u64 = u64::from_be_bytes(*b"infQ1!\0\0");
 
-/// By the number that is added to [`REPLY`].
+/// By the lowest byte of a reply. The next byte of either kind is a [`Thinning`].
 const WEIGHTS: [Option<Weight>; 4] =
     [None, Some(Weight::Doubted), Some(Weight::Vote), Some(Weight::Whole)];
 
@@ -59,19 +59,25 @@ pub fn ticket_of(bytes: &[u8]) -> Option<u64> {
 impl Pass {
     /// Asks for a reply that repeats `nonce`.
     pub fn request(&self, nonce: u64) -> Datagram {
-        self.seal([REQUEST, self.ticket, nonce, 0, 0, 0, 0, 0, 0, 0])
+        self.picked_request(nonce, Thinning::NONE)
     }
 
-    /// The nonce of a request that was made with this pass.
-    pub fn open_request(&self, bytes: &[u8]) -> Option<u64> {
-        self.open(bytes).filter(|body| body[0] == REQUEST).map(|body| body[2])
+    /// The same, for a check that `thinning` has admitted.
+    pub fn picked_request(&self, nonce: u64, thinning: Thinning) -> Datagram {
+        self.seal([first_word(REQUEST, thinning, 0), self.ticket, nonce, 0, 0, 0, 0, 0, 0, 0])
+    }
+
+    /// The nonce and the thinning of a request that was made with this pass.
+    pub fn open_request(&self, bytes: &[u8]) -> Option<(u64, Thinning)> {
+        let [first, _, nonce, ..] = self.open(bytes)?;
+        Some((nonce, details(first, REQUEST)?.0))
     }
 
     /// Answers a request that was made with this pass.
-    pub fn reply(&self, Reply { nonce, reading, statement }: &Reply) -> Datagram {
+    pub fn reply(&self, Reply { nonce, reading, statement, thinning }: &Reply) -> Datagram {
         let Reading { start, boot, at } = *reading;
         let weight = WEIGHTS.iter().position(|it| *it == statement.map(|it| it.weight));
-        let kind = REPLY + weight.expect("every weight is listed") as u64;
+        let kind = first_word(REPLY, *thinning, weight.expect("every weight is listed") as u8);
         let [origin, floor, hash, unix_ms] = statement
             .map_or([0; 4], |it| [it.origin.0, it.floor.position.0, it.floor.hash, it.unix_ms]);
         self.seal([kind, self.ticket, *nonce, start, boot, at.0, origin, floor, hash, unix_ms])
@@ -80,11 +86,12 @@ impl Pass {
     /// A reply that was made with this pass, to whichever request.
     pub fn open_reply(&self, bytes: &[u8]) -> Option<Reply> {
         let [kind, _, nonce, start, boot, at, origin, floor, hash, unix_ms] = self.open(bytes)?;
-        let weight = *WEIGHTS.get(usize::try_from(kind.checked_sub(REPLY)?).ok()?)?;
+        let (thinning, weight) = details(kind, REPLY)?;
+        let weight = *WEIGHTS.get(usize::from(weight))?;
         let floor = Mark { position: Position(floor), hash };
         let state = |weight| Statement { origin: Origin(origin), floor, unix_ms, weight };
         let reading = Reading { start, boot, at: Moment(at) };
-        Some(Reply { nonce, reading, statement: weight.map(state) })
+        Some(Reply { nonce, reading, statement: weight.map(state), thinning })
     }
 
     fn seal(&self, body: Body) -> Datagram {
@@ -107,6 +114,16 @@ impl Pass {
     }
 }
 
+fn first_word(kind: u64, thinning: Thinning, weight: u8) -> u64 {
+    kind | u64::from(thinning.get()) << 8 | u64::from(weight)
+}
+
+/// The thinning and the weight in a datagram's `first` word, if that is of this `kind`.
+fn details(first: u64, kind: u64) -> Option<(Thinning, u8)> {
+    let [thinning, weight] = u16::try_from(first ^ kind).ok()?.to_be_bytes();
+    Some((Thinning::of(thinning), weight))
+}
+
 fn words(datagram: &Datagram) -> Body {
     let (words, _) = datagram.as_chunks();
     std::array::from_fn(|nth| u64::from_le_bytes(words[nth]))
@@ -122,13 +139,16 @@ mod tests {
         let floor = Mark { position: Position(5), hash: 6 };
         let state = |weight| Statement { origin: Origin(4), floor, unix_ms: 8, weight };
         let reading = Reading { start: 1, boot: 2, at: Moment(3) };
-        Reply { nonce: 9, reading, statement: weight.map(state) }
+        Reply { nonce: 9, reading, statement: weight.map(state), thinning: Thinning::of(2) }
     }
 
     #[test]
     fn each_datagram_is_read_as_it_was_written_and_never_as_the_other_kind() {
-        let request = PASS.request(9);
-        assert_eq!((ticket_of(&request), PASS.open_request(&request)), (Some(7), Some(9)));
+        let request = PASS.picked_request(9, Thinning::of(3));
+        assert_eq!(
+            (ticket_of(&request), PASS.open_request(&request)),
+            (Some(7), Some((9, Thinning::of(3))))
+        );
         assert_eq!(PASS.open_reply(&request), None);
         for reply in WEIGHTS.map(reply) {
             assert_eq!(PASS.open_reply(&PASS.reply(&reply)), Some(reply));

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use inforce_protocol::proof::{Contact, Contacts, Pass, Reply, Role};
+use inforce_protocol::proof::{Contact, Contacts, Pass, Reply, Role, Thinning};
 use inforce_protocol::{Head, Membership};
 
 use super::Host;
@@ -47,6 +47,7 @@ impl Table {
                 role: if is_voter { Role::Voter } else { Role::Relay },
                 is_steady: false,
                 round_trip: Duration::ZERO,
+                thinning: Thinning::NONE,
             });
         }
     }

@@ -26,7 +26,8 @@ fn witnessed(round_trip: Duration) -> (Writer, Reader, [Node; 3], [Node; 3]) {
 fn tell_the_time(witness: &Node, ms: u64) {
     let Asked { nonce, by } = witness.read();
     let reading = Reading { boot: witness.pass.ticket, start: 0, at: Moment(ms * MS) };
-    let reply = witness.pass.reply(&Reply { nonce, reading, statement: None });
+    let reply =
+        witness.pass.reply(&Reply { nonce, reading, statement: None, thinning: witness.thinning });
     witness.socket.send_to(&reply, by).unwrap();
 }
 

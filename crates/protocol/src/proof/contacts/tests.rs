@@ -19,6 +19,7 @@ fn contacts() -> Contacts {
         role: if ticket < 3 { Role::Voter } else { Role::Relay },
         is_steady: false,
         round_trip: Duration::ZERO,
+        thinning: Thinning::NONE,
     };
     let list = (0..4).map(contact).collect();
     Contacts { origin: Origin(1), from: Position(10), era: 2, voters: 3, list }
@@ -27,7 +28,7 @@ fn contacts() -> Contacts {
 fn is_proof(contacts: &Contacts, statements: [Option<Statement>; 4]) -> bool {
     contacts.prove(Position(20), NOW_MS, |contact| {
         let statement = statements[contact.pass.ticket as usize];
-        Some(Reply { nonce: 0, reading: Reading::default(), statement })
+        Some(Reply { nonce: 0, reading: Reading::default(), statement, thinning: Thinning::NONE })
     })
 }
 
