@@ -34,3 +34,5 @@ The bursts are the scouts'. With 400 caches they were 205 dials before the chang
 ## More than one
 
 One link [failed together with its node](bugs/lifeline_fails_with_the_relays.md). So a cache now keeps so many that no minority of the nodes has them all. The figures above are from before that.
+
+The scouts have since gone, and a large site asks its lifelines more rarely: see [the pace of a cache](the-pace-of-a-cache.md#slow-nodes-or-relays-that-have-lost-them).

@@ -1,6 +1,6 @@
 # A distant site refuses checks when all its relays fall silent
 
-State: open in part. It is mended for silent relays, and for relays that lose the nodes up to a round trip of 300 ms.
+State: mended, up to a round trip of 700 ms.
 
 **How it showed.** Independent testing of `a1a4c50e` froze both relays of a site at 150 ms. Its servers reached every node, so promise 16 allows no refusal. At `3a806dc3`, on 3 busy cores, 13 checks were still refused, from 1.01 to 1.25 s after the fault. A second scene refused 1 check of 47.
 
@@ -16,6 +16,5 @@ State: open in part. It is mended for silent relays, and for relays that lose th
 A cache now asks such a relay every 50 ms how it is, if its round trip is over 250 ms, and turns to the node once an answer is 150 ms late. That costs 20 messages a second within the site.
 `a_very_distant_site_without_clocks_refuses_nothing_when_its_relays_fall_silent` holds it up to 700 ms.
 
-**What remains.** If such relays run and lose the nodes, nobody in the site can know that before a round trip has passed, and the node's answer takes a second one. At 500 ms those two exceed the grace period.
-Only asking the nodes all the time would avoid that, and each server would then take the log over the site's line, which the relays are there to prevent.
-The test is `known_issue_a_very_distant_site_without_clocks_refuses_when_its_relays_lose_the_nodes`.
+**Such relays that run and lose the nodes** still refused at 500 ms. We thought that nobody in the site could know that before a round trip had passed, and the node's answer takes a second one.
+The cache now [asks for a lease every 50 ms](../the-pace-of-a-cache.md#very-distant-relays-that-trust-no-clock) in place of those questions, and sees the gap in the answers. `nor_when_they_lose_the_nodes` holds that up to 700 ms.
