@@ -7,7 +7,7 @@
 ## The problem
 
 [Overload fed itself](bugs/overload_feeds_itself.md). A late answer made a cache ask again, follow a second and a third relay, and dial. Each earlier fix had added a reason to be more patient, and every such reason came after the first late answer, when the damage was done.
-On [106 machines](where-the-time-goes.md) the same happened one level up. The nodes were slow, so the relays ran short of leases, and 10,000 caches turned to the nodes.
+On 106 machines the same happened one level up. The nodes were slow, so the relays ran short of leases, and 10,000 caches turned to the nodes.
 
 ## The options
 
@@ -49,7 +49,7 @@ Both stay, because these scenes have no CPU time, and on real cores an earlier t
 ## Slow nodes, or relays that have lost them
 
 To a cache these look alike: its relays answer, and lack leases. In the first case every site has the trouble, and turning to the nodes makes it last. In the second only the nodes can help.
-A site of up to 16 servers turns to them after 100 ms, as before. A larger one waits until its checks have waited for 400 ms, less three round trips. It then asks a node how it is, and moves only if the answer did not queue. Otherwise it asks again in its own turn, of which a site has 20 a second.
+A site of up to 16 servers turns to them after 100 ms, as before. A larger one waits until its checks have waited for 400 ms, less three round trips. It then asks a node how it is, and moves only if the answer queued for under 50 ms. Otherwise it tries the next, and asks again in its own turn, of which a site has 20 a second. A queue that lasts for seconds comes to look like distance, so the caches then do move, at that pace.
 
 **That has a price.** If a large site near the nodes really loses its relays' way to them, checks wait for about 420 ms where they waited for 120. None is refused. Relays that are dead or frozen are left as quickly as before.
 

@@ -83,7 +83,7 @@ pub(super) struct Contact {
     pub(super) servers: u32,
     pub(super) distance: Distance,
     /// How long its last answer spent in queues, there and back.
-    queued: Duration,
+    pub(super) queued: Duration,
     pub(super) cycle: Duration,
     pub(super) next_turn: Duration,
     /// Whether it has been seen to grant by its own clock, without asking the nodes each time (T7).
@@ -293,7 +293,7 @@ impl Contact {
         self.was_unwell |= grant.readiness != Readiness::Ready;
         if grant.readiness == Readiness::Ready && std::mem::take(&mut self.was_unwell) {
             self.trusted_at = self.trusted_at.max(now + self.time_to_return());
-        } else if self.talk.is_none() && self.is_slow() && is_new_failure {
+        } else if self.talk.is_none() && self.queued > PATIENCE.max(self.cycle) && is_new_failure {
             self.distrust(now);
         }
         self.unanswered_since = None;
@@ -427,11 +427,6 @@ impl Contact {
 
     pub(super) fn answers(&self, now: Moment) -> bool {
         self.answered_at != Moment::ZERO && !self.is_silent(now)
-    }
-
-    /// Whether its last answer was held up for long.
-    pub(super) fn is_slow(&self) -> bool {
-        self.queued > PATIENCE.max(self.cycle)
     }
 
     /// It is asked how it is only at the end of this `rest`, unless something calls for an answer sooner.

@@ -102,20 +102,19 @@ impl Homes {
         }
         let is_overdue = motive == Motive::Overdue;
         let suspects_nodes = self.suspects_nodes(now);
-        let spares_nodes = suspects_nodes && now < self.last_resort_at()
-            || is_overdue
-                && self.nodes_allowed_at().is_some_and(|at| now < at)
-                && !self.uses_nodes();
         let own = &self.contacts[home];
+        let spares_nodes = suspects_nodes && now < self.last_resort_at()
+            || is_overdue && !own.is_node() && self.nodes_allowed_at().is_some_and(|at| now < at);
+        // A node that has answered slowly is asked again only in the cache's own turn.
+        let again_at =
+            |it: &Contact| self.next_own_turn(it.answered_at + LONGEST_MOVE, self.site_size());
+        let is_swamped = |it: &Contact| suspects_nodes && self.is_swamped(it) && now < again_at(it);
         // Two of a site's relays that are both short of leases have the same trouble.
         let is_short =
             |it: &Contact| !it.is_node() && it.readiness == Readiness::Reluctant && it.answers(now);
-        let is_spared = |it: &Contact| {
-            if it.is_node() {
-                spares_nodes && it.talk.is_none()
-            } else {
-                is_short(it) && is_short(own)
-            }
+        let is_spared = |it: &Contact| match it.is_node() {
+            true => it.talk.is_none() && (spares_nodes || is_swamped(it)),
+            false => is_short(it) && is_short(own),
         };
         let Some(best) = self.best(now, |index| index != home && !is_spared(&self.contacts[index]))
         else {
@@ -140,25 +139,28 @@ impl Homes {
 
     /// A near relay must first show that it answers, and sooner than the home. That costs it one small
     /// message, where a subscription would add to any overload. A far one is asked for a lease at once,
-    /// unless it `is_suspect`. Such a one must answer promptly, or is asked again in the cache's next turn.
+    /// unless it `is_suspect`.
     fn has_proved(&mut self, now: Moment, index: usize, is_suspect: bool) -> bool {
         let contact = &self.contacts[index];
-        let is_far = contact.distance.get() > NEARBY;
         let since = if is_suspect { self.last_resort_at() } else { self.since };
-        let is_refuted = is_suspect && contact.is_slow();
-        let again_at = self.next_own_turn(contact.answered_at + LONGEST_MOVE, self.site_size());
-        if contact.answered_at >= since && !(is_refuted && now >= again_at) {
-            return !is_refuted && now >= contact.proven_at();
+        if contact.answered_at >= since && !(is_suspect && self.is_swamped(contact)) {
+            return now >= contact.proven_at();
         }
-        // So however many far ones have failed, one round trip shows which.
+        let is_far = contact.distance.get() > NEARBY;
         for (other, contact) in self.contacts.iter_mut().enumerate() {
-            let is_asked =
-                if other == index { !is_far || is_suspect } else { is_far && !is_refuted };
-            if is_asked && contact.talk.is_none() && (contact.answered_at < since || is_refuted) {
+            // So however many far ones have failed, one round trip shows which.
+            let is_doubted = is_far && contact.talk.is_none() && contact.answered_at < since;
+            let is_asked = if other == index { !is_far || is_suspect } else { is_doubted };
+            if is_asked {
                 contact.probe_if_idle();
             }
         }
         is_far && !is_suspect
+    }
+
+    /// Whether a `node` has shown, since the cache turned to the nodes, that it has a long queue.
+    fn is_swamped(&self, node: &Contact) -> bool {
+        node.answered_at >= self.last_resort_at() && node.queued > LONG_PATIENCE / 2
     }
 
     /// A range may also have been lost on its way, so without another relay the home is asked again.

@@ -120,6 +120,21 @@ fn a_large_site_stays_put_and_spares_the_nodes_while_those_keep_stalling() {
     assert!(world.longest_lapse(0..200) < GRACE_PERIOD / 2);
 }
 
+/// The relays lose the nodes, and the answers of so many of those take 80 ms longer than they did.
+#[test]
+fn a_large_site_turns_only_to_a_node_that_answers_promptly() {
+    for slow in [1, 3] {
+        let (mut world, _) = site_of(48, 2, true);
+        world.distances.extend((0..slow).map(|relay| (At::Relay(relay), ms(41))));
+        cut_relays_from_nodes(&mut world);
+        world.run(ms(900));
+        let moved = (0..48).filter(|&cache| world.home(cache) < 3);
+        let homes = Vec::from_iter(moved.map(|cache| world.home(cache)));
+        assert_eq!(homes.len(), if slow == 3 { 0 } else { 48 });
+        assert!(!homes.contains(&0));
+    }
+}
+
 fn freeze_relays(world: &mut World) {
     world.freeze((world.nodes.len()..world.relays.len()).map(At::Relay));
 }
