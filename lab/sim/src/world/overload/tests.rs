@@ -83,8 +83,7 @@ fn known_issue_a_crowd_whose_relays_are_suddenly_100_times_slower_refuses_checks
 
 /// The relays are busy, and so have slowed the caches' turns. Then all of them stall.
 #[test]
-#[should_panic(expected = "while their answers were late")]
-fn known_issue_late_answers_raise_the_caches_rate_of_messages() {
+fn late_answers_do_not_raise_the_caches_rate_of_messages() {
     const STALL: Duration = ms(800);
     let mut world = settled(ServerId::MAX_COUNT, 30 * USUAL_COST);
     world.writing = false;
