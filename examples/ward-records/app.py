@@ -11,7 +11,7 @@ import os
 from collections.abc import Iterator
 
 import inforce
-from flask import Flask, Response, abort, request
+from flask import Flask, Response, abort, g, request
 from flask.typing import ResponseReturnValue
 from inforce import Link
 from sqlalchemy import ColumnElement, Index, create_engine, select, tuple_, update
@@ -47,9 +47,15 @@ database.dispose()
 ehr = inforce.Cache.open(os.environ["INFORCE_CACHE"]).store("ehr")
 
 
+@app.before_request
+def begin() -> None:
+    """The request's checks share one proof that the cache is current, which travels meanwhile."""
+    g.ehr = ehr.for_request()
+
+
 def permitted(action: str) -> ColumnElement[bool]:
     """The charts on which this request's user may do `action`, as of now."""
-    plan = ehr.plan(user(), action, "chart", columns={"ward": Link("ward")})
+    plan = g.ehr.plan(user(), action, "chart", columns={"ward": Link("ward")})
     condition: ColumnElement[bool] = plan.sqlalchemy(id=Chart.id, ward=Chart.ward)
     return condition
 
@@ -71,7 +77,7 @@ def charts() -> ResponseReturnValue:
 def chart(id: int) -> ResponseReturnValue:
     with Session(database) as session:
         chart = session.get(Chart, number(id)) or abort(403)
-    if not ehr.check(user(), "can_read", f"chart:{id}", links={"ward": f"ward:{chart.ward}"}):
+    if not g.ehr.check(user(), "can_read", f"chart:{id}", links={"ward": f"ward:{chart.ward}"}):
         abort(403)
     return chart.shown()
 
@@ -110,7 +116,7 @@ def find(id: int) -> Chart | None:
 @app.post("/charts")
 def admit() -> ResponseReturnValue:
     ward = number(request.form.get("ward", type=int))
-    if not ehr.check(user(), "nurse", f"ward:{ward}"):
+    if not g.ehr.check(user(), "nurse", f"ward:{ward}"):
         abort(403)
     with Session(database) as session:
         session.add(chart := Chart(patient=text(request.form["patient"]), ward=ward))

@@ -11,6 +11,7 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
                                          milliseconds they took. Each revokes PREFIX<number>
     store STORE MODEL [WARD U R O]       done; later checks and changes go to it. MODEL may be
                                          empty. The rest give a context, and a tuple that is ON_WARD
+    request                              done; later checks are those of a request that arrives now
     linked S A R RELATION USER...        a check with these links. With no RELATION they are parents
     plan TOKEN WAIT_MS S A TYPE FORMAT (NAME LINK KIND VIA MANY)...      the position, and the JSON
                                          of that FORMAT. Each column is the integer t.NAME, or if
@@ -31,6 +32,7 @@ each line of words, between tabs, with one line. A WAIT_MS of 0 leaves waiting t
     pid                                  in Python: that of the process which answers
     copies                               in Go: allow, from copies of a new fake and its cache
     time ROUNDS (S A R)...               how many checks were allowed, and the nanoseconds they took
+    requests ROUNDS (S A R)...           the same, with each round as one request
     fake grant|revoke S A R              done
     fake refuse REASON, fake recover, fake advance MS       done
 
@@ -135,6 +137,9 @@ class Driver:
 
     def store(self, store, model="", *given):
         assert self.ask("store", store, model, *given) == "done"
+
+    def request(self):
+        assert self.ask("request") == "done"
 
     def fake(self, *words):
         return self.ask("fake", *words)

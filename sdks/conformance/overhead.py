@@ -25,14 +25,14 @@ LOGGING = ["env", f"INFORCE_DECISION_LOG={LOG}", BASELINE]
 PROGRAMS = {"rust": [BASELINE], "rust, log": LOGGING, **DRIVERS, "java": [*JAVA, "Driver"]}
 
 
-def nanoseconds(driver, questions, rounds):
+def nanoseconds(driver, command, questions, rounds):
     words = (name for question in questions for name in question)
-    allowed, elapsed = map(int, driver.ask("time", rounds, *words).split())
+    allowed, elapsed = map(int, driver.ask(command, rounds, *words).split())
     assert allowed == rounds * len(questions) // 2, "wrong answers"
     return elapsed / (rounds * len(questions))
 
 
-def measure(cluster, drivers, shape, count=QUESTIONS, rounds=ROUNDS):
+def measure(cluster, drivers, shape, command="time", count=QUESTIONS, rounds=ROUNDS):
     numbers = random.sample(range(10**6), count)
     questions = [[name.format(number) for name in shape] for number in numbers]
     cluster.write(*(grant(*question) for question in questions[::2]))
@@ -40,7 +40,7 @@ def measure(cluster, drivers, shape, count=QUESTIONS, rounds=ROUNDS):
     cluster.write(*(grant(s, action, f"{r}/other") for s, action, r in questions[1::2]))
     random.shuffle(questions)
     runs = [
-        {name: nanoseconds(driver, questions, rounds) for name, driver in drivers.items()}
+        {name: nanoseconds(driver, command, questions, rounds) for name, driver in drivers.items()}
         for _ in range(WARM_UPS + RUNS)
     ]
     return runs[WARM_UPS:]
@@ -57,20 +57,21 @@ def report(runs):
         print(f"{name:12}{median:8.0f}{statistics.median(added):8.0f}{worst[-1]:20.0f}")
 
 
-def run(clock, shapes, **size):
+def run(clock, shapes, how="", **size):
     with running(flags=["--clock", clock]) as cluster, ExitStack() as stack:
         drivers = {
             name: stack.enter_context(driving(argv, cluster.cache))
             for name, argv in PROGRAMS.items()
         }
         for title in shapes:
-            print(f"\n{title}, with --clock {clock}")
+            print(f"\n{title}, with --clock {clock}{how}")
             report(measure(cluster, drivers, SHAPES[title], **size))
 
 
 def main():
     run("steady", SHAPES)
     run("none", list(SHAPES)[:1], count=200, rounds=1)
+    run("none", list(SHAPES)[:1], " and 10 to a request", command="requests", count=10)
     shutil.rmtree(LOG)
 
 

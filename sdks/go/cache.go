@@ -120,6 +120,29 @@ func OpenWith(path string, options Options) (*Cache, error) {
 	return nil, failed(C.INFORCE_BAD_ARGUMENT, failure)
 }
 
+// ForRequest returns the same handle for one request. Call it when the request arrives. It never blocks.
+//
+// Where no clock is trusted, it begins one round trip for all the checks and plans of the new handle,
+// and of those made from it. They reflect every write that was acknowledged before this call. After
+// 1 s, each makes its own again.
+func (c *Cache) ForRequest() *Cache {
+	defer runtime.KeepAlive(c)
+	return own(C.inforce_for_request(c.handle), c.keeper, c.scope)
+}
+
+type contextKey struct{}
+
+// NewContext returns a context that carries a request's cache, as from [Cache.ForRequest].
+func NewContext(ctx context.Context, cache *Cache) context.Context {
+	return context.WithValue(ctx, contextKey{}, cache)
+}
+
+// FromContext returns the cache that [NewContext] has put into ctx, if any.
+func FromContext(ctx context.Context) (*Cache, bool) {
+	cache, ok := ctx.Value(contextKey{}).(*Cache)
+	return cache, ok
+}
+
 // Flush writes out every handle's decision log. Go runs no hook when a program ends, so call it
 // then, or the last 100 ms of checks go unrecorded.
 func Flush() {
@@ -141,7 +164,7 @@ func milliseconds(length time.Duration) C.uint32_t {
 
 // Check says whether subject may do action on resource. If the cache refuses, Check asks the
 // fallback agents, and then waits for a lease that has only just lapsed.
-// Where no clock is trusted, every check makes a round trip to the nodes.
+// Where no clock is trusted, every check makes a round trip: see [Cache.ForRequest].
 func (c *Cache) Check(subject, action, resource string) (Decision, error) {
 	var began C.inforce_began
 	var decision C.inforce_decision

@@ -13,7 +13,8 @@ use inforce_api::{
 use inforce_http::Failures;
 use inforce_protocol::Token;
 use inforce_worker::{
-    Answered, Began, CheckError, Demand, FALLBACK_HEADER, Question, Refusal, Reply, Scope, Wait,
+    Answered, Began, CheckError, Demand, FALLBACK_HEADER, Proof, Question, Refusal, Reply, Scope,
+    Wait,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -44,9 +45,11 @@ pub(crate) async fn one(
     _: Caller,
     body: Body,
 ) -> Result<Json<CheckReply>, Problem> {
+    let proof = api.cache.prove();
     let request @ CheckRequest { at_least, wait_ms, .. } = api.bodies.json(body).await?;
     let checks = vec![request.into()];
-    let reply = api.decide(CHECK, &ChecksRequest { checks, at_least, wait_ms }, false).await?;
+    let reply =
+        api.decide(CHECK, &ChecksRequest { checks, at_least, wait_ms }, false, proof).await?;
     Ok(Json(CheckReply { decision: reply.decisions[0], position: reply.position }))
 }
 
@@ -63,13 +66,15 @@ pub(crate) async fn many(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<ChecksReply>, Problem> {
+    // Q7: it travels while the body is read and parsed.
+    let proof = api.cache.prove();
     if !headers.contains_key(FALLBACK_HEADER) {
-        return api.decide(CHECK, &api.bodies.json(body).await?, false).await.map(Json);
+        return api.decide(CHECK, &api.bodies.json(body).await?, false, proof).await.map(Json);
     }
     let FallbackChecks { checks, at_least, wait_ms, shares_given } = api.bodies.json(body).await?;
     let request = ChecksRequest { checks, at_least, wait_ms };
     // The worker that falls back records the check. No header may hide a request altogether.
-    let mut reply = api.decide(FALLBACK, &request, shares_given).await?;
+    let mut reply = api.decide(FALLBACK, &request, shares_given, proof).await?;
     reply.replaces = api.replaced_by(reply.token);
     Ok(Json(reply))
 }
@@ -92,6 +97,7 @@ impl Api {
         event: &str,
         request: &ChecksRequest,
         shares_given: bool,
+        proof: Proof,
     ) -> Result<ChecksReply, Problem> {
         let givers = request.checks.iter().take(if shares_given { 1 } else { usize::MAX });
         let given: Vec<_> = givers.map(Check::given).collect::<Result<_, _>>()?;
@@ -99,12 +105,13 @@ impl Api {
             Vec::from_iter(request.checks.iter().zip(given.iter().cycle()).map(question));
         let mut allowed = vec![false; questions.len()];
         let wait = request.wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
-        let asked =
-            self.ask_and_record(event, &questions, &mut allowed, request.at_least, wait).await;
+        let began = &mut proof.began();
+        let asked = self.ask(&questions, &mut allowed, request.at_least, wait, began).await;
+        self.record(event, &questions, &allowed, asked);
         if event == FALLBACK
             && let Err(CheckError::Unanswerable(_)) = asked
         {
-            return self.unanswerable(&questions, &mut allowed).await;
+            return self.unanswerable(&questions, &mut allowed, began).await;
         }
         let Answered { token, .. } = asked.map_err(problem)?;
         let decisions = allowed.into_iter().map(Verdict::of).collect();
@@ -116,9 +123,10 @@ impl Api {
         &self,
         questions: &[Question<'_>],
         allowed: &mut [bool],
+        began: &mut Began,
     ) -> Result<ChecksReply, Problem> {
         let attempt = |began: &mut Began| Ok(self.cache.reply(questions, allowed, began)?);
-        let reply = self.persist(0, Some(Duration::ZERO), &mut Began::default(), attempt).await;
+        let reply = self.persist(0, Some(Duration::ZERO), began, attempt).await;
         let reply = reply.map_err(problem)?;
         let Reply { token, unanswerable: Some(why) } = reply else {
             return Err(Problem::new(ProblemKind::NotCurrent, "the store has just changed"));
@@ -128,7 +136,13 @@ impl Api {
 
     /// Answers checks for protocols that have no way to ask for a token or a wait.
     pub(crate) async fn decide_plain(&self, checks: Vec<Check>) -> Result<ChecksReply, Problem> {
-        self.decide(CHECK, &ChecksRequest { checks, at_least: None, wait_ms: None }, false).await
+        self.decide(
+            CHECK,
+            &ChecksRequest { checks, at_least: None, wait_ms: None },
+            false,
+            Proof::default(),
+        )
+        .await
     }
 
     /// Asks, and enters the outcome in the decision log and the metrics.

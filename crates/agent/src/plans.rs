@@ -40,12 +40,12 @@ pub(crate) async fn plan(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
+    let mut began = api.cache.prove().began();
     let request: PlanRequest = api.bodies.json(body).await?;
     let is_fallback = headers.contains_key(FALLBACK_HEADER);
     let wait = request.wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
     let job = Arc::new(Job { given: request.given()?, request, is_fallback, api });
     let called_at = Instant::now();
-    let mut began = Began::default();
     let mut is_last = wait == Some(Duration::ZERO);
     loop {
         let left = || wait.map(|wait| wait.saturating_sub(called_at.elapsed()));

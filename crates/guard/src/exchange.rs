@@ -60,6 +60,7 @@ async fn forward(
     request: Request<Incoming>,
 ) -> Result<Response<Body>, Rejection> {
     let guard = &connection.guard;
+    let proof = guard.judge.prove();
     let (mut head, body) = request.into_parts();
     if !is_unambiguous(&head.method) {
         return Err(Rejection::Ambiguous("a method is in capitals"));
@@ -69,7 +70,7 @@ async fn forward(
     let Asked { subject, is_websocket } =
         headers::pass_request(&mut head.headers, &guard.routes.subject_header, has_body)?;
     let claim = guard.routes.claim(&subject, &head.method, &target.segments);
-    let permit = Permit::obtain(&guard.judge, claim.ok_or(Rejection::NoRoute)?).await?;
+    let permit = Permit::obtain(&guard.judge, claim.ok_or(Rejection::NoRoute)?, proof).await?;
     let is_long = is_websocket || body.size_hint().upper().is_none_or(|it| it > SHORT_BYTES as u64);
     if is_long {
         connection.hold(&permit).await?;

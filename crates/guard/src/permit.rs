@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use inforce_worker::{
-    Began, Cache, CheckError, Demand, Hold, HoldError, Holds, Question, Scope, Terms, Unanswerable,
+    Cache, CheckError, Demand, Hold, HoldError, Holds, Proof, Question, Scope, Terms, Unanswerable,
     Wait,
 };
 use tokio::sync::Semaphore;
@@ -46,6 +46,11 @@ impl Judge {
             taking: Arc::new(Semaphore::new(HOLDS_TAKEN_AT_ONCE)),
         }
     }
+
+    /// Q7: begins the proof for the first check of a request whose head has just been read.
+    pub(crate) fn prove(&self) -> Proof {
+        self.logged.prove()
+    }
 }
 
 /// A claim that was allowed when its request's head had been read.
@@ -56,15 +61,20 @@ pub(crate) struct Permit {
 }
 
 impl Permit {
-    pub(crate) async fn obtain(judge: &Arc<Judge>, claim: Claim) -> Result<Arc<Self>, Rejection> {
+    pub(crate) async fn obtain(
+        judge: &Arc<Judge>,
+        claim: Claim,
+        proof: Proof,
+    ) -> Result<Arc<Self>, Rejection> {
         let permit = Arc::new(Self { judge: Arc::clone(judge), claim, was_denied: false.into() });
-        permit.check(|judge| &judge.logged).await?;
+        permit.check(|judge| &judge.logged, proof).await?;
         Ok(permit)
     }
 
-    /// Whether all that has been read so far may be passed on.
+    /// Whether all that has been read so far may be passed on. The request's proof is older than that, and
+    /// would let through what the application has sent after a pause and a revocation.
     pub(crate) async fn confirm(self: &Arc<Self>) -> Result<(), Rejection> {
-        let outcome = self.check(|judge| &judge.unlogged).await;
+        let outcome = self.check(|judge| &judge.unlogged, Proof::default()).await;
         self.was_denied.fetch_or(outcome == Err(Rejection::Denied), Ordering::Relaxed);
         outcome
     }
@@ -90,9 +100,13 @@ impl Permit {
         taken.await.unwrap_or(Err(Rejection::Refused))
     }
 
-    async fn check(self: &Arc<Self>, cache: fn(&Judge) -> &Cache) -> Result<(), Rejection> {
+    async fn check(
+        self: &Arc<Self>,
+        cache: fn(&Judge) -> &Cache,
+        proof: Proof,
+    ) -> Result<(), Rejection> {
         let mut allowed = [false];
-        let mut began = Began::default();
+        let mut began = proof.began();
         let at_once = Demand { wait: Wait::NonBlocking, ..Demand::default() };
         match cache(&self.judge).attempt(&[self.question()], &mut allowed, at_once, &mut began) {
             Err(error) if error.is_retryable() => {}

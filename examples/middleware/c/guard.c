@@ -24,8 +24,11 @@ static const char *judge(const inforce_cache *cache, const char *user, const cha
 
 int main(void) {
     inforce_cache *cache = inforce_open(getenv("INFORCE_CACHE"));
+    /* The request's checks share one proof that the cache is current, which begins here. */
+    inforce_cache *request = inforce_for_request(cache);
     const char *path = getenv("PATH_INFO");
     printf("Content-Type: text/plain\n%s",
-           judge(cache, getenv("REMOTE_USER"), path && *path ? path + 1 : NULL));
+           judge(request, getenv("REMOTE_USER"), path && *path ? path + 1 : NULL));
+    inforce_close(request);
     inforce_close(cache);
 }

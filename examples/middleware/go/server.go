@@ -18,10 +18,12 @@ import (
 )
 
 // requires lets a request through only if its user may do action on the resource in its path.
+// The handler can make further checks with inforce.FromContext, and all share one proof.
 func requires(cache *inforce.Cache, action string, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		own := cache.ForRequest()
 		resource := strings.TrimPrefix(r.URL.Path, "/")
-		decision, err := cache.Check(r.Header.Get("Remote-User"), action, resource)
+		decision, err := own.Check(r.Header.Get("Remote-User"), action, resource)
 		switch {
 		case errors.Is(err, inforce.ErrNotCurrent):
 			// Not a denial: this server does not know, and another may.
@@ -34,7 +36,7 @@ func requires(cache *inforce.Cache, action string, next http.HandlerFunc) http.H
 		case !decision.Allowed:
 			w.WriteHeader(http.StatusForbidden)
 		default:
-			next(w, r)
+			next(w, r.WithContext(inforce.NewContext(r.Context(), own)))
 		}
 	}
 }

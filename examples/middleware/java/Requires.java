@@ -16,11 +16,15 @@ import java.util.Objects;
 
 /**
  * Lets a request through only if its user may do an action on the resource in its path. It is
- * shown on the JDK's own server, and a servlet filter has the same shape.
+ * shown on the JDK's own server, and a servlet filter has the same shape. The handler can make
+ * further checks with {@link #REQUEST}, and all share one proof.
  *
  * <p>It must stand behind a proxy that signs people in, and names them in the header Remote-User.
  */
 public final class Requires extends Filter {
+  /** The handle of the request that this thread serves. */
+  static final ThreadLocal<Cache> REQUEST = new ThreadLocal<>();
+
   private final Cache cache;
   private final String action;
 
@@ -31,18 +35,23 @@ public final class Requires extends Filter {
 
   @Override
   public void doFilter(HttpExchange exchange, Chain chain) throws IOException {
-    int status = judge(exchange);
-    if (status == 200) {
-      chain.doFilter(exchange);
-    } else {
-      exchange.sendResponseHeaders(status, -1);
+    REQUEST.set(cache.forRequest());
+    try {
+      int status = judge(exchange);
+      if (status == 200) {
+        chain.doFilter(exchange);
+      } else {
+        exchange.sendResponseHeaders(status, -1);
+      }
+    } finally {
+      REQUEST.remove();
     }
   }
 
   private int judge(HttpExchange exchange) {
     try {
       String resource = exchange.getRequestURI().getRawPath().substring(1);
-      return cache.check(user(exchange), action, resource).allowed() ? 200 : 403;
+      return REQUEST.get().check(user(exchange), action, resource).allowed() ? 200 : 403;
     } catch (NotCurrentException refusal) {
       // Not a denial: this server does not know, and another may.
       exchange.getResponseHeaders().set("Retry-After", "1");

@@ -8,13 +8,17 @@ import { isUtf8 } from "node:buffer";
 import { createServer } from "node:http";
 import { BadArgument, Cache, NotCurrent } from "inforce";
 
-/** Lets a request through only if its user may do `action` on `resourceOf(request)`. */
+/**
+ * Lets a request through only if its user may do `action` on `resourceOf(request)`. Later handlers can
+ * make further checks with `request.inforce`, and all share one proof.
+ */
 export function requires(cache, action, resourceOf) {
   return async (request, response, next) => {
+    request.inforce ??= cache.forRequest();
     let allowed;
     try {
       // Unlike `check`, this lets other requests run if it has to wait for a lease.
-      allowed = await cache.checkWaiting(user(request), action, resourceOf(request));
+      allowed = await request.inforce.checkWaiting(user(request), action, resourceOf(request));
     } catch (error) {
       // Not a denial: this server does not know, and another may.
       if (error instanceof NotCurrent) return response.writeHead(503, { "retry-after": "1" }).end();

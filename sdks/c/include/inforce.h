@@ -114,6 +114,14 @@ inforce_cache *inforce_store(const inforce_cache *cache, inforce_scope scope, in
 inforce_cache *inforce_about(const inforce_cache *cache, inforce_text resource, inforce_text row,
                              inforce_error *error);
 
+/* The same handle for one request, or NULL if `cache` is. Call it when the request arrives, and close
+ * the handle when it ends. It never blocks.
+ *
+ * Where no clock is trusted, this begins one round trip for all the checks and plans of the new handle,
+ * and of those made from it. They reflect every write that was acknowledged before this call. After
+ * 1 s, each makes its own again. */
+inforce_cache *inforce_for_request(const inforce_cache *cache);
+
 /* Frees a handle that no thread is using any more. NULL is harmless. */
 void inforce_close(inforce_cache *cache);
 

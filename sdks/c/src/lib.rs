@@ -130,6 +130,12 @@ unsafe extern "C" fn inforce_store(
     unsafe { opened(|| cache.expect("a handle, not NULL").store(store, model, given), error) }
 }
 
+#[unsafe(no_mangle)]
+extern "C" fn inforce_for_request(cache: Option<&Handle>) -> Option<Box<Handle>> {
+    // With a proof for each check, the handle is slower and as right.
+    cache.map(|it| Box::new(catch_panic(|| Ok(it.for_request())).unwrap_or_else(|_| it.clone())))
+}
+
 /// # Safety
 /// `error` is null, or has room for one.
 unsafe fn opened(

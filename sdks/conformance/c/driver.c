@@ -73,6 +73,13 @@ static void choose(void) {
     printf("done");
 }
 
+static void request(void) {
+    inforce_cache *own = inforce_for_request(cache);
+    inforce_close(cache);
+    cache = own;
+    printf("done");
+}
+
 static void linked(void) {
     char *row;
     size_t length;
@@ -309,10 +316,13 @@ static void timed(void) {
     inforce_decision decision;
     struct timespec began, ended;
     clock_gettime(CLOCK_MONOTONIC, &began);
-    for (uint32_t round = number(words[1]); round > 0; round--)
+    for (uint32_t round = number(words[1]); round > 0; round--) {
+        inforce_cache *own = is(words[0], "requests") ? inforce_for_request(cache) : NULL;
         for (size_t i = 0; i < count; i++)
-            if (inforce_check(cache, questions[i], NULL, &decision, NULL) == INFORCE_OK)
+            if (inforce_check(own ? own : cache, questions[i], NULL, &decision, NULL) == INFORCE_OK)
                 allowed += decision.allowed;
+        inforce_close(own);
+    }
     clock_gettime(CLOCK_MONOTONIC, &ended);
     printf("%zu %ld", allowed, (ended.tv_sec - began.tv_sec) * 1000000000 + ended.tv_nsec - began.tv_nsec);
 }
@@ -352,6 +362,8 @@ int main(int argc, char **argv) {
             write_changes();
         else if (is(words[0], "store"))
             choose();
+        else if (is(words[0], "request"))
+            request();
         else if (is(words[0], "linked"))
             linked();
         else if (is(words[0], "plan"))
@@ -366,7 +378,7 @@ int main(int argc, char **argv) {
             crowd();
         else if (is(words[0], "fork"))
             fork_child();
-        else if (is(words[0], "time"))
+        else if (is(words[0], "time") || is(words[0], "requests"))
             timed();
         else
             check(words);

@@ -75,6 +75,9 @@ func run(words []string) string {
 		return plan(inforce.Token(words[1]), milliseconds(words[2]), words[3:6], words[6], words[7:])
 	case "store":
 		return choose(words[1], words[2], words[3:])
+	case "request":
+		cache, _ = inforce.FromContext(inforce.NewContext(context.Background(), cache.ForRequest()))
+		return "done"
 	case "hold":
 		return hold(words[1], words[2], milliseconds(words[3]), triples(words[4:7])[0], words[7:])
 	case "session":
@@ -101,7 +104,7 @@ func run(words []string) string {
 	case "fork":
 		return fork()
 	default:
-		return timed(number(words[1]), triples(words[2:]))
+		return timed(words[0] == "requests", number(words[1]), triples(words[2:]))
 	}
 }
 
@@ -334,11 +337,15 @@ func fork() string {
 	return "parent"
 }
 
-func timed(rounds int, questions []inforce.Question) string {
+func timed(areRequests bool, rounds int, questions []inforce.Question) string {
 	allowed, began := 0, time.Now()
 	for range rounds {
+		own := cache
+		if areRequests {
+			own = cache.ForRequest()
+		}
 		for _, q := range questions {
-			if decision, err := cache.Check(q.Subject, q.Action, q.Resource); err != nil {
+			if decision, err := own.Check(q.Subject, q.Action, q.Resource); err != nil {
 				return failure(err)
 			} else if decision.Allowed {
 				allowed++

@@ -88,6 +88,10 @@ final class Driver {
         case "linked" -> Plans.linked(cache, words);
         case "plan" -> Plans.plan(cache, words);
         case "store" -> choose(words.get(1), words.get(2), from(words, 3));
+        case "request" -> {
+          cache = cache.forRequest();
+          yield "done";
+        }
         case "hold" -> Sessions.hold(cache, words);
         case "session" -> Sessions.state(words.get(1));
         case "release" -> Sessions.release(words.get(1));
@@ -98,7 +102,7 @@ final class Driver {
         case "threads" -> threads(Integer.parseInt(words.get(1)), from(words, 2));
         case "crowd" -> crowd(Integer.parseInt(words.get(1)), from(words, 2));
         case "fork" -> fork();
-        default -> time(Integer.parseInt(words.get(1)), triples(from(words, 2)));
+        default -> time(words.get(0), Integer.parseInt(words.get(1)), triples(from(words, 2)));
       };
     } catch (WriteException error) {
       return error.outcome().name().toLowerCase(Locale.ROOT) + " " + error.reason();
@@ -268,12 +272,13 @@ final class Driver {
     return child.inheritIO().start().waitFor() == 0 ? "parent" : "the child failed";
   }
 
-  String time(int rounds, List<Question> questions) {
+  String time(String command, int rounds, List<Question> questions) {
     int allowed = 0;
     long began = System.nanoTime();
     for (int round = 0; round < rounds; round++) {
+      Cache own = command.equals("requests") ? cache.forRequest() : cache;
       for (Question it : questions) {
-        allowed += cache.check(it.subject(), it.action(), it.resource()).allowed() ? 1 : 0;
+        allowed += own.check(it.subject(), it.action(), it.resource()).allowed() ? 1 : 0;
       }
     }
     return allowed + " " + (System.nanoTime() - began);

@@ -56,6 +56,11 @@ const commands = {
     return "done";
   },
 
+  request() {
+    cache = cache.forRequest();
+    return "done";
+  },
+
   async hold(name, manner, closeMs, s, a, r, relation, ...users) {
     const close = async () => {
       sessions[name] = "told";
@@ -140,15 +145,20 @@ const commands = {
     return child.status === 0 ? "parent" : "the child failed";
   },
 
-  time(rounds, ...names) {
-    const [questions, began] = [triples(names), process.hrtime.bigint()];
-    let allowed = 0;
-    for (let round = Number(rounds); round > 0; round--) {
-      for (const [s, a, r] of questions) if (cache.check(s, a, r)) allowed++;
-    }
-    return `${allowed} ${process.hrtime.bigint() - began}`;
-  },
+  time: (...words) => timed(() => cache, words),
+  requests: (...words) => timed(() => cache.forRequest(), words),
 };
+
+/** @param {() => Cache} handle @param {string[]} words */
+function timed(handle, [rounds, ...names]) {
+  const [questions, began] = [triples(names), process.hrtime.bigint()];
+  let allowed = 0;
+  for (let round = Number(rounds); round > 0; round--) {
+    const own = handle();
+    for (const [s, a, r] of questions) if (own.check(s, a, r)) allowed++;
+  }
+  return `${allowed} ${process.hrtime.bigint() - began}`;
+}
 
 /** @param {string[]} words */
 async function run([command, ...words]) {

@@ -61,6 +61,12 @@ def choose(name: str, model: str, *given: str) -> str:
     return "done"
 
 
+def request() -> str:
+    global cache
+    cache = cache.for_request()
+    return "done"
+
+
 def check(token: str, wait_ms: str, s: str, a: str, r: str) -> str:
     return show(cache.check(s, a, r, at_least=token or None, wait=int(wait_ms) / 1000 or None))
 
@@ -286,11 +292,12 @@ def fork() -> str:
     return "parent" if os.waitpid(child, 0)[1] == 0 else "the child failed"
 
 
-def timed(rounds: str, *names: str) -> str:
+def timed(handle: Callable[[], inforce.Cache], rounds: str, *names: str) -> str:
     questions, allowed, began = triples(names), 0, time.perf_counter_ns()
     for _ in range(int(rounds)):
+        own = handle()
         for subject, action, resource in questions:
-            if cache.check(subject, action, resource):
+            if own.check(subject, action, resource):
                 allowed += 1
     return f"{allowed} {time.perf_counter_ns() - began}"
 
@@ -310,6 +317,7 @@ COMMANDS: dict[str, Callable[..., str]] = {
     "linked": linked,
     "plan": plan,
     "store": choose,
+    "request": request,
     "hold": hold,
     "session": session,
     "release": release,
@@ -321,7 +329,8 @@ COMMANDS: dict[str, Callable[..., str]] = {
     "fake": control,
     "fork": fork,
     "pid": lambda: str(os.getpid()),
-    "time": timed,
+    "time": functools.partial(timed, lambda: cache),
+    "requests": functools.partial(timed, lambda: cache.for_request()),
 }
 
 while (line := sys.stdin.buffer.readline().decode().removesuffix("\n")) not in ("", "exit"):

@@ -1,9 +1,9 @@
-//! The baseline for each SDK's overhead: the conformance drivers' `time` command in plain Rust.
+//! The baseline for each SDK's overhead: the conformance drivers' `time` and `requests` in plain Rust.
 
 use std::hint::black_box;
 use std::time::Instant;
 
-use inforce_worker::Cache;
+use inforce_worker::{Cache, CheckError, Demand, Proof, Question};
 
 fn main() {
     let cache = Cache::open(std::env::args_os().nth(1).expect("the path of a cache"));
@@ -14,11 +14,23 @@ fn main() {
         let started = Instant::now();
         let mut allowed = 0;
         for _ in 0..rounds {
+            let proof = (words[0] == "requests").then(|| cache.prove());
             for &[subject, action, resource] in black_box(questions) {
-                let decision = cache.check(subject, action, resource).expect("a current cache");
-                allowed += u32::from(decision.allowed);
+                let decision = match &proof {
+                    Some(proof) => {
+                        in_request(&cache, proof, Question::new(subject, action, resource))
+                    }
+                    None => cache.check(subject, action, resource).map(|it| it.allowed),
+                };
+                allowed += u32::from(decision.expect("a current cache"));
             }
         }
         println!("{allowed} {}", started.elapsed().as_nanos());
     }
+}
+
+fn in_request(cache: &Cache, proof: &Proof, question: Question) -> Result<bool, CheckError> {
+    let mut allowed = [false];
+    cache.conclude(&[question], &mut allowed, Demand::default(), &mut proof.began())?;
+    Ok(allowed[0])
 }

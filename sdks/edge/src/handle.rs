@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use inforce_worker::{Cache, Given, Links, Question, Scope};
+use inforce_worker::{Began, Cache, Given, Links, Proof, Question, Scope};
 use serde::Deserialize;
 
 use crate::Failure;
@@ -18,6 +18,8 @@ pub struct Handle {
     given: Option<Given>,
     /// The one resource that has the given parents.
     child: Option<String>,
+    /// That of the request which it serves, if it serves one.
+    proof: Option<Proof>,
 }
 
 #[derive(Clone)]
@@ -35,6 +37,24 @@ struct Row {
 }
 
 impl Handle {
+    /// The same handle for one request, whose checks share a proof that begins now. It never blocks.
+    ///
+    /// The handles that are made from it share that too. A [`Proof`] stops serving by itself, so the
+    /// host may keep the handle, share it among threads or fork with it.
+    pub fn for_request(&self) -> Self {
+        Self { proof: Some(self.cache.prove()), ..self.clone() }
+    }
+
+    /// Has a check that has made no attempt yet begin with the request's proof.
+    #[inline]
+    pub(crate) fn begin(&self, began: &mut Began) {
+        if let Some(proof) = &self.proof
+            && *began == Began::default()
+        {
+            *began = proof.began();
+        }
+    }
+
     /// A handle on the same cache, whose checks go to a store, under `model` or else its newest.
     ///
     /// Each check judges the names. Pass an empty one for what is not Unicode, and they all fail.
@@ -51,7 +71,7 @@ impl Handle {
             return Err(misplaced_parents());
         }
         let store = Some(Store { name, model });
-        Ok(Self { cache: Arc::clone(&self.cache), store, given, child: None })
+        Ok(Self { cache: Arc::clone(&self.cache), store, given, child: None, proof: self.proof })
     }
 
     /// The same handle, which also knows what the application's `row` says of `resource`.
@@ -108,7 +128,7 @@ impl Handle {
 
 impl From<Cache> for Handle {
     fn from(cache: Cache) -> Self {
-        Self { cache: Arc::new(cache), store: None, given: None, child: None }
+        Self { cache: Arc::new(cache), store: None, given: None, child: None, proof: None }
     }
 }
 

@@ -117,6 +117,7 @@ pub fn check<'a>(
 ) -> Result<u64, Failure> {
     let cache = &*handle.cache;
     handle.apply(questions)?;
+    handle.begin(began);
     let demand = demand(at_least, wait_ms)?;
     let answered = if will_ask_again(wait_ms) {
         cache.attempt(questions, allowed, demand, began)

@@ -56,6 +56,7 @@ pub fn plan(
     };
     let cache = &*handle.cache;
     let demand = demand(at_least, wait_ms)?;
+    handle.begin(began);
     let planned = if will_ask_again(wait_ms) {
         cache.attempt_plan(&question, demand, began)
     } else {

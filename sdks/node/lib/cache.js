@@ -35,6 +35,10 @@ class Cache {
     return new Cache(orThrow(native.open(settings)), path ? agentOf(path) : undefined);
   }
 
+  forRequest() {
+    return new Cache(orThrow(native.forRequest(this.#handle)), this.#keeper, this.#scope);
+  }
+
   store(store, options = {}) {
     admit("store", options);
     const { model, context, contextualTuples } = options;

@@ -137,6 +137,14 @@ export class Cache {
    */
   static open(path: string | null, options?: CacheOptions): Cache;
   /**
+   * The same handle for one request. Call it when the request arrives. It never blocks.
+   *
+   * Where no clock is trusted, this begins one round trip for all the checks and plans of the new
+   * handle, and of those made from it. They reflect every write that was acknowledged before this
+   * call. After 1 s, each makes its own again.
+   */
+  forRequest(): Cache;
+  /**
    * A handle on the same cache, whose questions are a user, a relation and an object in `store`,
    * which is a name or an id. Each check looks the store and the model up, and throws
    * {@link Unanswerable} if one is not there.

@@ -52,6 +52,12 @@ pub fn open(settings: Settings) -> Either<External<Arc<Handle>>, Thrown> {
     returning(|| Ok(External::new(Arc::new(inforce_edge::open(options)?))))
 }
 
+/// The same handle for one request, whose checks share a proof.
+#[napi]
+pub fn for_request(cache: &External<Arc<Handle>>) -> Either<External<Arc<Handle>>, Thrown> {
+    returning(|| Ok(External::new(Arc::new(cache.for_request()))))
+}
+
 /// Another handle on the same cache, whose checks go to a store.
 #[napi]
 pub fn store(

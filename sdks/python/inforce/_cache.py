@@ -46,6 +46,7 @@ class Cache:
     Every check takes `at_least`, the token of a write that the answer must reflect, and `wait`,
     the seconds for which to keep trying before it raises `NotCurrent`. With 0 it does not wait.
     Where no clock is trusted, every check makes a round trip, which does not count as waiting.
+    The checks of a handle from `for_request` share one.
     """
 
     __slots__ = ("_handle", "_keeper", "_scope")
@@ -84,6 +85,15 @@ class Cache:
         timeout_ms = _milliseconds(timeout or 0)
         handle = Handle(path, grace_ms, fallback, token, ca_file, timeout_ms, decision_log)
         return cls(handle, Agent(os.fsdecode(path)) if path and os.name == "posix" else None)
+
+    def for_request(self) -> "Cache":
+        """The same handle for one request. Call it when the request arrives. It never blocks.
+
+        Where no clock is trusted, this begins one round trip for all the checks and plans of the
+        new handle, and of those made from it. They reflect every write that was acknowledged
+        before this call. After 1 s, each makes its own again.
+        """
+        return Cache(self._handle.for_request(), self._keeper, self._scope)
 
     def store(
         self,

@@ -75,6 +75,10 @@ impl Handle {
         raising(store.py(), || self.0.store(name(store), model.map(name), Some(given)).map(Self))
     }
 
+    fn for_request(&self, py: Python) -> PyResult<Self> {
+        raising(py, || Ok(Self(self.0.for_request())))
+    }
+
     fn about(&self, resource: &Text, row: &[u8]) -> PyResult<Self> {
         raising(resource.py(), || {
             self.0.about(resource.to_str().unwrap_or_default(), row).map(Self)

@@ -72,6 +72,17 @@ unsafe extern "system" fn Java_inforce_Native_store(
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "system" fn Java_inforce_Native_forRequest(
+    env: Env,
+    _: jclass,
+    cache: jlong,
+) -> jlong {
+    // SAFETY: `open` made it, and the caller keeps it reachable until we return.
+    let cache = unsafe { &*(cache as *const Handle) };
+    env.throwing(|| Ok(Box::into_raw(Box::new(with_stack(|| cache.for_request()))) as jlong))
+}
+
+#[unsafe(no_mangle)]
 unsafe extern "system" fn Java_inforce_Native_close(_: Env, _: jclass, cache: jlong) {
     // SAFETY: `open` made it, and the cleaner calls this once, when no check can reach it.
     drop(unsafe { Box::from_raw(cache as *mut Handle) });

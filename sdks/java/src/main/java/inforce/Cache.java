@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  *
  * <p>If the cache refuses, a check asks the fallback agents, and then waits for a lease that has
  * only just lapsed. See {@link Options}. Where no clock is trusted, every check blocks for a round
- * trip to the nodes, even with a wait of zero.
+ * trip, even with a wait of zero. Those of a handle from {@link #forRequest} share one.
  *
  * <p>{@code atLeast} is null, or the token of a write that the answer must reflect. There is no
  * {@code close}, which could race with a check: the garbage collector frees the handle.
@@ -62,6 +62,21 @@ public final class Cache {
 
   private static int milliseconds(Duration length) {
     return length.toMillis() > 0 ? Math.toIntExact(length.toMillis()) : Native.NO_WAIT;
+  }
+
+  /**
+   * The same handle for one request. Call it when the request arrives. It never blocks.
+   *
+   * <p>Where no clock is trusted, this begins one round trip for all the checks and plans of the new
+   * handle, and of those made from it. They reflect every write that was acknowledged before this
+   * call. After 1 s, each makes its own again.
+   */
+  public Cache forRequest() {
+    try {
+      return new Cache(Native.forRequest(handle), keeper, scope);
+    } finally {
+      Reference.reachabilityFence(this);
+    }
   }
 
   /**

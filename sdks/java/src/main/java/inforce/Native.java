@@ -43,6 +43,8 @@ final class Native {
       int timeoutMs,
       byte[] decisionLog);
 
+  static native long forRequest(long cache);
+
   static native long store(long cache, String store, String model, byte[] given);
 
   static native long about(long cache, String resource, byte[] row);
