@@ -65,6 +65,15 @@ class Cluster:
             os.kill(member["pid"], signal.SIGCONT)
 
     @contextmanager
+    def nodes_frozen(self):
+        """No check gets a proof meanwhile, although its lease still runs."""
+        with ExitStack() as stack:
+            for node in self.nodes:
+                stack.enter_context(self.frozen(node))
+            yield
+        self.allows("bo", "read", "it")
+
+    @contextmanager
     def agent_killed(self, *successors_flags):
         os.kill(self.agent["pid"], signal.SIGKILL)
         try:

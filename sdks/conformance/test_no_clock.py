@@ -37,7 +37,7 @@ def cluster():
 
 @pytest.fixture(scope="module")
 def long_leases():
-    """Once this one's agent is frozen, a round trip goes on for over 1 s."""
+    """Once this one's nodes are frozen, a round trip goes on for over 1 s."""
     with running(flags=["--lease", "1900ms", "--clock", "none"]) as cluster:
         yield cluster
 
@@ -56,14 +56,13 @@ def test_a_round_trip_holds_up_no_other_work_and_few_threads(argv, long_leases, 
     with driving(argv, long_leases.cache, GOMAXPROCS="4") as sdk, ThreadPoolExecutor() as pool:
         eventually(lambda: sdk.crowd(1, ana)[0] == {"deny"})
         before = sdk.threads()
-        with long_leases.frozen(long_leases.agent):
+        with long_leases.nodes_frozen():
             crowd = pool.submit(sdk.crowd, 500, ana)
             time.sleep(0.3)
             assert sdk.threads() - before < 30
             verdicts, ticks = crowd.result()
         assert verdicts == {"not_current"}, "it went by the clock"
         assert ticks > 20
-    long_leases.allows(ana, "read", "ward/4")
 
 
 def test_python_releases_the_gil_and_needs_no_idle_executor(long_leases):
@@ -80,13 +79,12 @@ def test_python_releases_the_gil_and_needs_no_idle_executor(long_leases):
         assert await busy
 
     asyncio.run(with_busy_executor())
-    with long_leases.frozen(long_leases.agent), ThreadPoolExecutor() as pool:
+    with long_leases.nodes_frozen(), ThreadPoolExecutor() as pool:
         check, ticks = pool.submit(cache.check, "bo", "read", "it", wait=0), 0
         while not check.done():
             time.sleep(0.001)
             ticks += 1
     assert isinstance(check.exception(), inforce.NotCurrent) and ticks > 20
-    long_leases.allows("bo", "read", "it")
 
 
 def test_nodejs_needs_no_idle_pool(long_leases, tmp_path):

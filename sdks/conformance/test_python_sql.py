@@ -969,7 +969,10 @@ def test_sqlalchemys_loader_criteria_filter_each_side_of_a_self_join_or_raise(
         (shown.select_from(Chart).outerjoin(following, follows), False),
         (shown.join_from(Chart, following, follows), False),
         (shown.where(follows, Chart.id > 0), include_aliases),
-        (shown.select_from(orm.join(Chart, following, follows)).where(Chart.id > 0), include_aliases),
+        (
+            shown.select_from(orm.join(Chart, following, follows)).where(Chart.id > 0),
+            include_aliases,
+        ),
         (sa.select(Chart.id + 1).join(following, follows), False),
     ]:
         if is_reached:

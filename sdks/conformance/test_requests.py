@@ -1,14 +1,15 @@
 """One request's checks share a proof, and a handle that outlives its request stays safe."""
 
+import json
 import time
-from contextlib import ExitStack, contextmanager
 
 import pytest
-from cluster import eventually, grant, revoke, running
+from cluster import eventually, fetch, grant, revoke, running
 from drivers import driving
 
 # As the manual says.
 PROOF_SERVES_FOR = 1
+PROOFS = "inforce_agent_proofs_total "
 
 
 @pytest.fixture(scope="module")
@@ -16,15 +17,6 @@ def cluster():
     """Its leases outlast a proof."""
     with running(flags=["--lease", "1900ms", "--clock", "none"]) as cluster:
         yield cluster
-
-
-@contextmanager
-def no_new_proofs(cluster):
-    with ExitStack() as stack:
-        for node in cluster.nodes:
-            stack.enter_context(cluster.frozen(node))
-        yield
-    cluster.allows("bo", "read", "it")
 
 
 def warmed(sdk, cluster, ana):
@@ -50,7 +42,7 @@ def test_after_its_proof_a_request_needs_nobody(sdk, cluster, ana):
     assert kinds_of_call(warmed(sdk, cluster, ana), ana) == {"allow"}
     sdk.request()
     assert sdk.check(ana)[0] == "allow"
-    with no_new_proofs(cluster):
+    with cluster.nodes_frozen():
         assert kinds_of_call(sdk, ana) == {"allow"}
         sdk.request()
         assert sdk.check(ana, wait_ms=1)[0] == "not_current", "it took another request's proof"
@@ -61,7 +53,7 @@ def test_the_proof_travels_before_the_first_check(sdk, cluster, ana):
     # Every node that has answered this later check has answered the request too.
     assert cluster.allows(ana, "read", "ward/4")
     time.sleep(0.1)
-    with no_new_proofs(cluster):
+    with cluster.nodes_frozen():
         assert sdk.check(ana)[0] == "allow"
 
 
@@ -71,7 +63,7 @@ def test_a_request_that_is_kept_sees_writes_and_proves_again(sdk, cluster, ana):
     cluster.write(revoke(ana))
     assert sdk.answer(ana)[0] == "deny"
     time.sleep(PROOF_SERVES_FOR)
-    with no_new_proofs(cluster):
+    with cluster.nodes_frozen():
         assert sdk.check(ana, wait_ms=1)[0] == "not_current"
     assert sdk.answer(ana)[0] == "deny"
 
@@ -114,3 +106,23 @@ def test_a_request_may_begin_with_no_cache_or_at_the_fake(argv, cluster, ana, tm
         assert sdk.check(ana)[0] == "deny"
         sdk.fake("refuse", "no_majority")
         assert sdk.check(ana) == ["not_current", "no_majority"]
+
+
+def test_each_call_from_python_to_the_agents_port_takes_one_proof(cluster, ana):
+    def proofs():
+        lines = fetch(f"{cluster.agent['url']}/metrics", {})[2].decode().splitlines()
+        return next(int(it.split()[1]) for it in lines if it.startswith(PROOFS))
+
+    cluster.write(grant(ana))
+    assert cluster.allows(ana, "read", "ward/4")
+    check = {"subject": ana, "action": "read", "resource": "ward/4"}
+    for route, body in [
+        ("checks", {"checks": [check] * 1000}),
+        ("plan", {"subject": ana, "action": "read", "type": "ward/"}),
+        ("holds", {**check, "resource": "ward/5"}),
+    ]:
+        before = proofs()
+        for _ in range(20):
+            url = f"{cluster.agent['url']}/v1/{route}"
+            assert fetch(url, {}, json.dumps(body).encode())[0] == 200
+        assert 0 < proofs() - before <= 20, route

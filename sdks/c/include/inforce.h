@@ -142,7 +142,7 @@ typedef struct {
 
 /* `inforce_check_many`, for a caller that asks again after a refusal, with the same `began`.
  *
- * Where no clock is trusted, the first attempt starts a round trip to the nodes. Until that ends,
+ * Where no clock is trusted, the first attempt starts a round trip. Until that ends,
  * INFORCE_NON_BLOCKING gives the reason "unconfirmed", which is no failure: always ask again. */
 INFORCE_MUST_USE inforce_status inforce_attempt(const inforce_cache *cache,
                                                 const inforce_question *questions, size_t count,

@@ -17,7 +17,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-pub use inforce_worker::{Began, Question};
+pub use inforce_worker::{Began, Question, Readiness};
 use inforce_worker::{Cache, Demand, Fallback, GRACE_PERIOD, Token, Wait};
 
 pub use crate::failure::{Failure, Kind};
@@ -151,6 +151,12 @@ pub fn await_round_trip(handle: &Handle, mut began: Began) {
     let demand = Demand { at_least: None, wait: Wait::NonBlocking };
     // The check's next attempt finds out how it ended.
     _ = catch_panic(|| Ok(handle.cache.conclude(&[], &mut [], demand, &mut began)));
+}
+
+/// What an event loop can watch for a check that is `unconfirmed`, in place of [`await_round_trip`].
+/// There is nothing where datagrams do not get through.
+pub fn readiness(handle: &Handle, began: &Began) -> Option<Readiness> {
+    catch_panic(|| Ok(handle.cache.readiness(began))).ok()?
 }
 
 /// Runs one call from the host, and turns a panic into a failure.

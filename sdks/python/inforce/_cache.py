@@ -14,6 +14,7 @@ from inforce._hold import Claim, Hold, Keeper
 from inforce._json import encode
 from inforce._native import Attempts, Decision, Handle
 from inforce._plan import Link, Parent, Plan
+from inforce._round_trip import round_trip
 from inforce._truth import Decisions, must_await
 
 Question = tuple[str, str, str]
@@ -26,12 +27,6 @@ Scope = tuple[str | None, str | None, bytes]
 
 # A wait of the caller's choice polls from Python, so that a signal or a cancellation can end it.
 POLL_INTERVAL = 0.002
-
-# How soon a check notices the end of its round trip, if the loop's executor is busy.
-ROUND_TRIP_POLL = 0.01
-
-# On each event loop, one thread waits for the round trips of all checks.
-_round_trips: dict[asyncio.AbstractEventLoop, asyncio.Future[None]] = {}
 
 # The ways of waiting, numbered as in inforce.h.
 GRACE, NO_WAIT, NON_BLOCKING, POLLING = 0, 2**32 - 1, 2**32 - 2, 2**32 - 3
@@ -282,20 +277,13 @@ class Cache:
             except NotCurrent as refusal:
                 if refusal.reason != "unconfirmed":
                     break
-            await asyncio.wait([self._round_trip(attempts)], timeout=ROUND_TRIP_POLL)
+            await round_trip(self._handle, attempts)
         while time.monotonic() < deadline:
             try:
                 return await asyncio.to_thread(ask, POLLING)
             except NotCurrent:
                 await asyncio.sleep(POLL_INTERVAL)
         return await asyncio.to_thread(ask, GRACE if wait is None else NO_WAIT)
-
-    def _round_trip(self, attempts: Attempts) -> asyncio.Future[None]:
-        if (loop := asyncio.get_running_loop()) not in _round_trips:
-            job = loop.run_in_executor(None, self._handle.await_round_trip, attempts.copy())
-            job.add_done_callback(lambda _: _round_trips.pop(loop))
-            _round_trips[loop] = job
-        return _round_trips[loop]
 
 
 def _plan_question(

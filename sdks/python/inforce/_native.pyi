@@ -17,6 +17,13 @@ class Attempts:
     def copy(self) -> Attempts: ...
 
 @final
+class Readiness:
+    @property
+    def descriptor(self) -> int | None: ...
+    @property
+    def seconds(self) -> float: ...
+
+@final
 class Handle:
     def __new__(
         cls,
@@ -50,6 +57,7 @@ class Handle:
         wait_ms: int,
         attempts: Attempts | None,
     ) -> list[Decision]: ...
+    def readiness(self, attempts: Attempts) -> Readiness | None: ...
     def await_round_trip(self, attempts: Attempts) -> None: ...
 
 @final

@@ -50,6 +50,26 @@ impl Attempts {
     }
 }
 
+/// When to attempt a check again. It keeps its socket open.
+#[pyclass(frozen, module = "inforce._native")]
+struct Readiness(inforce_edge::Readiness);
+
+#[pymethods]
+impl Readiness {
+    #[getter]
+    fn descriptor(&self) -> Option<i32> {
+        #[cfg(unix)]
+        return self.0.socket.as_ref().map(std::os::fd::AsRawFd::as_raw_fd);
+        #[cfg(not(unix))]
+        return None;
+    }
+
+    #[getter]
+    fn seconds(&self) -> f64 {
+        self.0.within.as_secs_f64()
+    }
+}
+
 #[pyclass(frozen, module = "inforce._native")]
 struct Handle(inforce_edge::Handle);
 
@@ -137,6 +157,10 @@ impl Handle {
                 self.ask(py, &mut questions, &mut allowed, token(at_least)?, wait_ms, attempts)?;
             Ok(allowed.into_iter().map(|allowed| Decision { allowed, position }).collect())
         })
+    }
+
+    fn readiness(&self, attempts: &Attempts) -> Option<Readiness> {
+        inforce_edge::readiness(&self.0, &attempts.0).map(Readiness)
     }
 
     fn await_round_trip(&self, py: Python, attempts: &Attempts) {
@@ -231,5 +255,5 @@ fn render(py: Python, plan: &str, rendering: &[u8]) -> PyResult<String> {
 #[pymodule]
 mod _native {
     #[pymodule_export]
-    use super::{Attempts, Decision, FakeHandle, Handle, flush, render};
+    use super::{Attempts, Decision, FakeHandle, Handle, Readiness, flush, render};
 }
