@@ -26,7 +26,7 @@ pub struct AgentId(pub u64);
 
 impl AgentId {
     /// Stands for the agents of which a new history has lost track. No roll can speak for it.
-    pub const STAND_IN: Self = Self(0);
+    pub const STAND_IN: Self = Self(u64::MAX);
 
     /// The process whose incarnation `cache` is.
     pub fn of(cache: Incarnation) -> Self {

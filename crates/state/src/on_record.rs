@@ -188,7 +188,7 @@ mod tests {
     #[test]
     fn agents_that_have_gone_take_bounded_room() {
         let mut record = OnRecord::default();
-        for nth in 1..=2 * MOST_REMEMBERED as u64 {
+        for nth in 0..2 * MOST_REMEMBERED as u64 {
             record.note(Position(nth), web(), AgentId(nth), Stint::LAST);
         }
         assert_eq!([record.off.len(), record.went_off.len()], [MOST_REMEMBERED; 2]);
