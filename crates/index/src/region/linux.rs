@@ -156,15 +156,16 @@ pub(crate) fn open_region(place: &Path, access: Access) -> io::Result<File> {
         Access::Write => OFlags::RDWR,
     } | OFlags::CLOEXEC
         | OFlags::NONBLOCK;
-    let second_name = beside(&fs::canonicalize(place)?, SECOND_NAME);
-    // The region may be replaced between the two looks.
-    for _ in 0..2 {
-        if let Ok(file) = rustix::fs::open(&second_name, flags | OFlags::NOFOLLOW, Mode::empty())
-            && let file = File::from(file)
-            && file_id(&file.metadata()?) == file_id(&place.metadata()?)
-        {
-            return Ok(file);
-        }
+    let second_name_of = |path: &Path| -> Option<File> {
+        let name = beside(path, SECOND_NAME);
+        let file =
+            File::from(rustix::fs::open(name, flags | OFlags::NOFOLLOW, Mode::empty()).ok()?);
+        (file_id(&file.metadata().ok()?) == file_id(&place.metadata().ok()?)).then_some(file)
+    };
+    // The region may have been replaced between the two looks, or `place` may be a link to it.
+    let second_try = || second_name_of(&fs::canonicalize(place).ok()?);
+    if let Some(file) = second_name_of(place).or_else(second_try) {
+        return Ok(file);
     }
     Ok(rustix::fs::open(place, flags, Mode::empty())?.into())
 }
