@@ -63,13 +63,7 @@ impl Supervisor {
             handover.records.keep_in(directory.to_owned(), seeds).await;
         }
         handover.records.post_on(self.board.clone());
-        let clerk = self.config.layout.path().map(|_| Clerk {
-            desk: self.holds.clone(),
-            dialer: self.config.dialer.clone(),
-            progress: self.progress.subscribe(),
-            directory: checkpoints.directory().map(Path::to_owned),
-        });
-        let _clerk = clerk.map(|it| AbortOnDropHandle::new(tokio::spawn(it.run())));
+        let _clerk = self.config.layout.path().map(|_| self.start_clerk(checkpoints.directory()));
         let lookout = self.config.layout.path().and_then(|path| self.look_for_old_sdks(path));
         let mut lapses = Lapses::new(boottime());
         let mut pause = FIRST_PAUSE_FOR_ROOM;
@@ -124,6 +118,16 @@ impl Supervisor {
                 }
             }
         }
+    }
+
+    fn start_clerk(&self, directory: Option<&Path>) -> AbortOnDropHandle<()> {
+        let clerk = Clerk {
+            desk: self.holds.clone(),
+            dialer: self.config.dialer.clone(),
+            progress: self.progress.subscribe(),
+            directory: directory.map(Path::to_owned),
+        };
+        AbortOnDropHandle::new(tokio::spawn(clerk.run()))
     }
 
     fn look_for_old_sdks(&self, region: &Path) -> Option<(Arc<Lookout>, AbortOnDropHandle<()>)> {
