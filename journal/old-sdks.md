@@ -20,6 +20,8 @@ Release 0.4 mends filters and held sessions in the SDKs' own code. An SDK of 0.3
 
 The sighting could travel with the leases, but a cache's health and a relay's survey are structs that 0.3 reads, so that takes two new messages on the busiest links. The agent instead dials each node every 1 to 2 minutes, and a node keeps the word in memory. By arithmetic, 10,000 such servers cost a node 110 handshakes a second.
 
+The real `inforce check` of 0.3 had its server named, and that of 0.4 did not.
+
 ## What it does not cover
 
 - Any other program that opens the first name, such as `cp`, counts too.

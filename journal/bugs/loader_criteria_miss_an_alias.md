@@ -7,6 +7,7 @@ State: mended.
 **Cause.** SQLAlchemy adds the condition to that `ON` clause without turning it to the alias, so it tests the first table twice. Without `include_aliases`, which is the default, it passes over every alias.
 
 **Fix.** We first thought that a filter cannot know that it was meant for more, and that only refusing every self-join would do. But SQLAlchemy annotates what it takes from loader criteria. A filter that finds itself so annotated now demands a filter on each copy of its table in the statement, other than one that a `via` column reads. Otherwise it raises `BadArgument`.
+Our first version also refused SQLAlchemy's own loads of a relationship to the same table, which use loader criteria and join a copy of the parents. Those statements are passed over.
 Turning the misplaced condition to the alias would have mended only the first of the two causes.
 
 Without `include_aliases`, a query that reads nothing but an alias never compiles the filter, so nothing of ours runs. That is what the option means, and the manual says to set it.

@@ -19,6 +19,8 @@ A cluster without holds must not pay for that, but leave to hold is in certifica
 | A stand-in only if the backup has had a session. | It misses the test's own case, a cluster's first session. |
 | A stand-in for each server, which any of its agents clears. | One pod would speak for another, and a server that joined in the gap has none. |
 
+The stand-in was agent 0 at first, which is also the simulation's first agent, so that one was always missing.
+
 **Cost.** Where servers may hold, a restore has one more step, and the removals that are repeated before it are `unverified`. A server that was missing at the backup is no longer listed by name. A cluster that was restored, and later gets its first server with holds, has to strike off the stand-in once.
 What remains is a backup from before any server had that leave, while all such servers stay silent. The nodes then know of no holds, and the receipt has no `holds` field.
 
