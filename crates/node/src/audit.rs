@@ -5,7 +5,7 @@ mod copy;
 mod stamper;
 mod transfer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -30,6 +30,9 @@ const RESTS_PER_LOOK: u32 = 100;
 /// A scrub reads every segment with 10% of a CPU, and begins again this long after it has ended.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 60 * 60);
 const RESTS_PER_SCRUB: u32 = 9;
+
+/// A restore waits for its segments, and the node has nothing else to do.
+const UPLOADED_AT_ONCE: usize = 16;
 
 /// The trail as this node has it.
 pub(crate) struct Audit {
@@ -96,8 +99,9 @@ impl Audit {
             with_state(state, |it| [&*it.head.membership.nodes, &it.dropped_learners].concat())
                 .await;
         for peer in peers.iter().filter(|peer| peer.name != own) {
-            let fetching =
-                async { self.fetch(&mut dialer.dial(peer, Purpose::Audit).await?, missing).await };
+            let fetching = async {
+                self.fetch(&mut dialer.dial(peer, Purpose::Audit).await?, missing, 1).await
+            };
             if let Err(error) = fetching.await {
                 tracing::debug!(peer = %peer.name, %error, "cannot fetch audit segments");
                 all_answered = false;
@@ -110,21 +114,34 @@ impl Audit {
     pub(crate) async fn receive_upload(&self, mut link: Link) -> Result<(), LinkError> {
         let trail = self.trail.through(link.receive().await?).await?;
         let mut missing = blocking(move || trail.missing()).await?;
-        self.fetch(&mut link, &mut missing).await?;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.fetch(&mut link, &mut missing, cores.min(UPLOADED_AT_ONCE)).await?;
         link.send(&missing.len()).await
     }
 
-    /// Takes from `missing` each segment that the other end has, newest first.
+    /// Takes from `missing` each segment that the other end has, newest first. It checks and stores so
+    /// many `at_once`, each on a core.
     async fn fetch(
         &self,
         link: &mut Link,
         missing: &mut Vec<SegmentMeta>,
+        at_once: usize,
     ) -> Result<(), LinkError> {
-        for index in (0..missing.len()).rev() {
+        let mut unasked = (0..missing.len()).rev();
+        let mut accepting = VecDeque::new();
+        loop {
+            while accepting.len() < at_once
+                && let Some(index) = unasked.next()
+            {
+                let segment = missing[index];
+                let store = self.trail.store().clone();
+                let file = transfer::download(link, segment).await?;
+                accepting.push_back((index, spawn_blocking(move || store.accept(&segment, &file))));
+            }
+            // They end from the last to the first, so a removal moves none that is under way.
+            let Some((index, accepted)) = accepting.pop_front() else { break };
             let segment = missing[index];
-            let store = self.trail.store().clone();
-            let file = transfer::download(link, segment).await?;
-            match blocking(move || store.accept(&segment, &file)).await {
+            match accepted.await.map_err(io::Error::from)? {
                 // The other end has no good copy.
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => continue,
                 stored => stored?,

@@ -12,10 +12,11 @@ use std::sync::Arc;
 
 use inforce_api::{Administration, AuditEntry, AuditOutcome, Change, Name};
 use inforce_audit::{Event, EventKind, InForceStamp, SharedTrail, TrailWriter};
-use inforce_log::{Backup, Body, Committed, Stamp, WallClock};
+use inforce_log::{Backup, Body, Committed, Occasion, Saving, Stamp, WallClock};
 use inforce_protocol::{CertificateId, FoundingRecord, LogPrefix, NodeAddress, Origin, Position};
 use inforce_rights::{Act, Actor};
 use inforce_state::command::Command;
+use inforce_state::layers::Layers;
 use inforce_state::{Consequences, FoundingKind, Mishap, Source, State, Undo};
 
 pub use self::undoing::{Affected, Original};
@@ -25,9 +26,15 @@ use crate::{Plan, is_providers};
 /// About 50 MB. More than this are moved to temporary files.
 const MAX_UNSEALED_KEYS: usize = 1 << 20;
 
+/// The changes of so many bytes of entries take about as much memory, until they are saved.
+const MAX_LAYERED_BYTES: usize = 128 << 20;
+
 /// A backup's state and audit trail, and the entries applied to them since. Every call blocks.
 pub struct Replay {
     state: State,
+    /// The backup's. The result has the same and one more, so that a large state is not written again.
+    layers: Layers,
+    applied_bytes: usize,
     trail_writer: TrailWriter,
     trail: SharedTrail,
     segments: PathBuf,
@@ -67,11 +74,14 @@ impl Replay {
     /// Loads `backup`. Audit segments that later entries fill are written to `segments`.
     pub fn load(backup: &Backup, segments: &Path) -> io::Result<Self> {
         let (body, extras) = backup.state();
-        let (state, restored) = State::restore_with(body, extras)?;
+        let mut layers = Layers::default();
+        let (state, restored) = layers.restore(body, extras)?;
         let (trail_writer, trail) = TrailWriter::start(segments)?;
         trail_writer.replace(restored);
         Ok(Self {
             state,
+            layers,
+            applied_bytes: 0,
             trail_writer,
             trail,
             segments: segments.to_owned(),
@@ -164,6 +174,12 @@ impl Replay {
     pub fn apply(&mut self, entry: &Committed) -> io::Result<bool> {
         let mut consequences = Consequences::default();
         let mut is_repeated = true;
+        if let Body::Proposed { command: Some(command), .. } = &entry.body {
+            self.applied_bytes += command.len();
+        }
+        if self.applied_bytes > MAX_LAYERED_BYTES || !matches!(self.course, Course::Plain) {
+            self.state.ledger.drop_journal();
+        }
         match &mut self.course {
             Course::Plain => {
                 let reply = self.state.apply(entry, &mut consequences)?;
@@ -280,8 +296,9 @@ impl Replay {
             self.record_unapplied(note, noted_ms)?;
         }
         let last = Committed { position: self.history().position(), ..self.next(Body::Blank) };
-        let attachments = self.state.attachments();
-        let state = self.state.snapshot(self.trail_writer.copy());
+        let occasion = Occasion { is_anew: false, ..Occasion::anew() };
+        let Saving { attachments, state } =
+            self.layers.save(&mut self.state, self.trail_writer.copy(), occasion);
         let id = rand::random();
         let record = FoundingRecord::of(&self.state.head.restored(id, 0));
         let nodes = &self.state.head.membership.nodes;

@@ -7,8 +7,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use inforce_api::{NodeState, WriteRequest};
+use inforce_faults::Wipe;
 use rand::distr::{Alphanumeric, SampleString};
 
+use crate::backups::{CONFIRMED, restore};
 use crate::harness::{Cluster, TIMEOUT, eventually, reader};
 
 const NAME_BYTES: usize = 1_000;
@@ -107,6 +109,32 @@ async fn a_node_writes_little_for_a_few_changes_to_a_large_state() {
         change(2).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+}
+
+/// The name of an attachment is random, and stays with its bytes.
+#[tokio::test]
+async fn a_restore_hands_on_the_base_of_its_backup_and_does_not_write_it_again() {
+    let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (1, 0)).await;
+    let node = &cluster.nodes()[0];
+    let largest = || {
+        let dirs = fs::read_dir(&node.data).unwrap().flatten();
+        let files = dirs.flat_map(|dir| fs::read_dir(dir.path())).flatten().flatten();
+        let attached =
+            files.filter(|it| it.file_name().to_string_lossy().starts_with("attachment"));
+        attached.max_by_key(|it| it.metadata().map_or(0, |it| it.len())).unwrap().file_name()
+    };
+    grow(&cluster, 1).await;
+    cluster.inforce("backup monday").run().await.ended(0, "wrote monday");
+    let (base, grants) = (largest(), cluster.export().await);
+
+    node.kill();
+    node.wipe().and_then(|()| node.start()).unwrap();
+    restore(&cluster, 0..1, &format!("monday {CONFIRMED}")).run().await.ended(0, "is restored");
+    assert_eq!(largest(), base);
+    cluster.inforce("release").run().await.succeeded();
+    node.restart().unwrap();
+    cluster.wait_for_node(0).await.unwrap();
+    assert!(cluster.export().await == grants);
 }
 
 /// With a large state it would be far behind, and the write would wait for it to catch up. A slow machine
