@@ -21,6 +21,11 @@ pub(super) struct Memberships {
 }
 
 impl Memberships {
+    /// Whether `change` is worth [noting](Self::note).
+    pub(super) fn concern(change: &Change) -> bool {
+        matches!(change, Change::Join { .. } | Change::BindGroups { .. })
+    }
+
     /// Takes note of one line of an export.
     pub(super) fn note(&mut self, change: Change) {
         match change {

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek};
+use std::iter::Peekable;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -9,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use inforce_api::{Change, ExportQuery, GrantsReader, MAX_REQUEST_BYTES};
 use inforce_files::decoded;
+use inforce_index::on_all_cores;
 use inforce_ledger::{MAX_CONDITION_BYTES, Op, condition_bytes};
 use tokio::sync::mpsc;
 
@@ -29,6 +31,10 @@ const CONTEXT_WEIGHT: usize = BATCH_NAME_BYTES / MAX_CONDITION_BYTES + 1;
 /// A part is small enough for one entry of the log, which is quicker than staging a whole batch.
 const PART_GRANTS: usize = 1_000;
 const PART_NAME_BYTES: usize = 96 << 10;
+
+/// So many bytes of lines are read, and then checked on all cores.
+const CHECKED_AT_ONCE: usize = 8 << 20;
+const LINES_FOR_A_THREAD: usize = 1_000;
 
 /// A change, and the bytes of its names or its line.
 type Row = Result<(Change, usize)>;
@@ -151,25 +157,46 @@ fn is_json(mut file: &File) -> Result<bool> {
 
 /// Says how many changes there are.
 fn check_changes(
-    mut lines: impl Iterator<Item = Result<Line>>,
+    mut lines: Peekable<impl Iterator<Item = Result<Line>>>,
     is_export: bool,
     memberships: &mut Memberships,
 ) -> Result<u64> {
+    let is_end =
+        |it: &Result<Line>| is_export && it.as_ref().is_ok_and(|it| it.text == ExportQuery::END);
     let mut changes = 0;
-    while let Some(line) = lines.next().transpose()? {
-        if is_export && line.text == ExportQuery::END {
-            let Some(more) = lines.next().transpose()? else { return Ok(changes) };
-            bail!("line {}: the export has ended", more.number);
+    loop {
+        let mut some = Vec::new();
+        let mut bytes = 0;
+        while bytes < CHECKED_AT_ONCE
+            && let Some(line) = lines.next_if(|it| it.is_ok() && !is_end(it)).transpose()?
+        {
+            bytes += line.text.len() + size_of::<Line>();
+            some.push(line);
         }
-        let (change, _) = change(&line)?;
-        may_import(&change, is_export).with_context(|| format!("line {}", line.number))?;
-        if is_export {
-            memberships.note(change);
+        if some.is_empty() {
+            break;
         }
-        changes += 1;
+        changes += some.len() as u64;
+        for noted in on_all_cores(some.chunks(LINES_FOR_A_THREAD), |it| check_lines(it, is_export))
+        {
+            noted?.into_iter().for_each(|change| memberships.note(change));
+        }
     }
-    ensure!(!is_export, "the export is incomplete");
-    Ok(changes)
+    let has_end = lines.next().transpose()?.is_some();
+    ensure!(has_end || !is_export, "the export is incomplete");
+    let Some(more) = lines.next().transpose()? else { return Ok(changes) };
+    bail!("line {}: the export has ended", more.number)
+}
+
+/// Gives those changes of an export that [`Memberships`] takes note of.
+fn check_lines(lines: &[Line], is_export: bool) -> Result<Vec<Change>> {
+    let mut noted = Vec::new();
+    for line in lines {
+        let (change, _) = change(line)?;
+        may_import(&change, is_export).with_context(|| format!("line {}", line.number))?;
+        noted.extend(Some(change).filter(|it| is_export && Memberships::concern(it)));
+    }
+    Ok(noted)
 }
 
 /// A change that takes access away, or ends a lock-out, must be judged over a whole request.
