@@ -37,7 +37,7 @@ The old agent does that before the next can start, and checks wait only 1 s for 
 | **The wait's clock stands still while the agent frees the region or reads the checkpoint** | Chosen. The agent moves the lapse forward, so the region's format stays. A check waits 60 s at most. |
 
 So checks block where they were refused, and neighbours remain the way to avoid the wait. An SDK of 0.3 still ends each call after 5 s.
-This was tested with a checkpoint that takes 7 s to read, and not with a large state.
+This was tested with a checkpoint that takes 7 s to read, and not with a large state. [Loading on all cores](loading-on-all-cores.md) has since shortened the wait.
 
 ## Two older faults
 

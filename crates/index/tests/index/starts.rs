@@ -156,3 +156,16 @@ fn a_snapshot_from_several_threads_is_that_from_one_and_they_end_when_its_reader
     let cut_short = source.pin().write_snapshot_on(3, &mut vec![0; alone.len() / 8][..]);
     assert!(matches!(cut_short, Err(WriteError::Io(_))), "{cut_short:?}");
 }
+
+/// A few names at each of the table's 17 borders belong to the stretch beyond it.
+#[test]
+fn every_name_is_found_when_the_table_was_filled_in_stretches() {
+    let mut names = Delta::default();
+    names.set_names((0..600_000).map(|id| (Space::Subject, Id(id), Some(id.to_string().into()))));
+    let mut source = open_writer(None);
+    apply(&mut source, &names);
+    let copy = unread_copy(&snapshot(&source.pin()));
+    for id in 0..600_000 {
+        assert_eq!(copy.view().id(Space::Subject, &id.to_string()), Some(Id(id)));
+    }
+}
