@@ -93,6 +93,8 @@ impl Homes {
         let slack = cache.deadline.since(talk.due + JITTER + 2 * distance);
         let early = if cache.is_awaited { due } else { due.max(talk.due + slack / 2) };
         let latest = cache.deadline + GRACE_PERIOD / 2 - home.cycle - distance;
+        // Other relays have such queues too, so asking them any sooner would save no check.
+        let latest = latest.max(due + 2 * home.queued.min(GRACE_PERIOD / 2));
         let late = (due + self.long_patience(home)).min(latest).max(early);
         Some(if self.round(home) > PATIENCE {
             late
@@ -104,7 +106,8 @@ impl Homes {
     /// When the home has kept the log to itself for too long. That is sooner if the lease is running out.
     pub(super) fn starved_at(&self, cache: Situation) -> Option<Moment> {
         let home = self.at_home().filter(|it| it.latest > cache.received)?;
-        let since = self.fed_at + 2 * (home.distance.get() + home.cycle);
+        let since = self.fed_at
+            + 2 * (home.distance.get() + home.cycle + home.queued.min(GRACE_PERIOD / 4));
         let soonest = since + feed_patience(self.restarts) * 2 / 3;
         let at = (cache.deadline - self.lease / 2)
             .clamp(soonest, since + feed_patience(self.restarts + 2));
@@ -142,9 +145,10 @@ impl Homes {
         LONG_PATIENCE.max(ROUNDS_MISSED * self.round(relay))
     }
 
-    /// The part of a `relay`'s cycle that its way to the nodes cannot explain.
+    /// The part of a `relay`'s cycle that its way to the nodes cannot explain. In a sudden overload, the
+    /// queue that its last answer met shows more than it knew when it sent that.
     fn round(&self, relay: &Contact) -> Duration {
-        relay.cycle.saturating_sub(self.detour(relay))
+        relay.cycle.saturating_sub(self.detour(relay)).max(relay.queued)
     }
 
     /// The round trip to the nodes that each of a `relay`'s leases may take, as the lifelines show it.

@@ -10,7 +10,9 @@ use super::JITTER;
 use crate::policy::LONGEST_ROUND;
 use crate::policy::length::{Distance, asked_by_cache, least_for_cache};
 use crate::policy::tuning::{CACHE_PROBES_EVERY, REDIAL_AFTER};
-use crate::{Grant, LeaseLength, MAX_LEASE, Moment, Position, Readiness, RelayId, Want};
+use crate::{
+    ASKS_WITHIN, Grant, LeaseLength, MAX_LEASE, Moment, Position, Readiness, RelayId, Want,
+};
 
 /// How long a relay has for an answer that cannot wait, besides its distance and its cycle. One whose
 /// rounds are longer than this is crowded.
@@ -26,6 +28,13 @@ const OVERLAP_EVERY: Duration = Duration::from_millis(50);
 /// A request that has had no answer is repeated after this. So is the question to a relay that cannot
 /// serve, since an empty node counts on hearing from caches (D3).
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+/// H4: a crowded relay is asked up to this much later, and a link that has died is still replaced in time.
+const MOST_POSTPONED: Duration = ASK_AGAIN_AFTER;
+const _: () = assert!(
+    CACHE_PROBES_EVERY.as_millis() + MOST_POSTPONED.as_millis() + REDIAL_AFTER.as_millis()
+        < ASKS_WITHIN.as_millis()
+);
 
 /// A relay whose answer is this much overdue counts as silent.
 const SILENT_AFTER: Duration = Duration::from_millis(250);
@@ -303,7 +312,10 @@ impl Contact {
         if std::mem::replace(&mut self.latest, grant.latest.position) < self.latest {
             self.advanced_at = now;
         }
-        let every = if grant.readiness.grants() { CACHE_PROBES_EVERY } else { ASK_AGAIN_AFTER };
+        // A question costs a crowded relay as much as a turn.
+        let rarer = (4 * self.cycle.max(self.queued)).min(MOST_POSTPONED);
+        let every =
+            if grant.readiness.grants() { CACHE_PROBES_EVERY + rarer } else { ASK_AGAIN_AFTER };
         self.probe_at = now + every;
         if grant.readiness == Readiness::Ready {
             self.ready_at = now;
@@ -452,7 +464,7 @@ impl Contact {
         [self.probe_at(), self.redial_at(), self.ask_again_at(), pressed.map(|(_, at)| at)]
     }
 
-    /// H4: when to ask how it is. This never backs off, since a new cluster counts on it. Only a node
+    /// H4: when to ask how it is. This hardly backs off, since a new cluster counts on it. Only a node
     /// rests that the site's relays ask in the cache's place.
     fn probe_at(&self) -> Option<Moment> {
         self.is_connected.then_some(self.probe_at.max(self.rests_until))
@@ -463,10 +475,11 @@ impl Contact {
         talk.map(|talk| talk.ask_again_at)
     }
 
-    /// A relay that waits for the nodes leaves requests for leases unanswered, as a dead one does. So if a
-    /// lease is `due` and does not come, the next question is asked before the relay is called silent.
+    /// A site's relay that trusts no clock leaves requests unanswered while it waits for the nodes, as a
+    /// dead one does. So if a lease is `due` and does not come, it is asked before it is called silent.
     fn doubt_at(&self, due: Moment) -> Moment {
-        due + self.cycle + SILENT_AFTER / 2
+        let says_so = self.is_node() || self.is_timed;
+        due + if says_so { CACHE_PROBES_EVERY } else { self.cycle + SILENT_AFTER / 2 }
     }
 
     fn patience(&self) -> Duration {
