@@ -46,6 +46,25 @@ Both stay, because these scenes have no CPU time, and on real cores an earlier t
 
 **Keeping a home for good would leave a restarted relay empty.** So a cache still returns to its first choice, but each late answer of that relay, even to a question, puts the return off by 8 to 16 s. A relay that stalls a third of the time earns that faster than it runs out.
 
+## Questions are not free
+
+The simulation's relays have finite CPU time. When they became 100 times slower, 250 caches that asked before they moved still refused 33 checks. A trace showed 860 answers to questions beside 1,031 leases, and each costs a relay the same.
+A grant that had queued for 400 ms still told of a cycle of 22 ms, so every turn was late, and each late turn cost two questions. These are single runs of one seed, and the table above is from before them.
+
+| change | checks refused in 4 s |
+| --- | --- |
+| none | 33 |
+| only a relay that might be waiting for the nodes is asked whether it lives | 3 |
+| the queue that the last grant met counts as a round, also once the lease has lapsed | 38 |
+| a crowded relay is asked every 1.5 s | 61 |
+| no request is urgent in a crowd; or a request is repeated two cycles later | 36; 34 |
+| the first two | 2 |
+| the first three | 1 |
+| **and that queue also excuses late ranges** | 1 |
+| and a second relay is asked only 250 ms after the first | 1 |
+
+The last refusal is of a cache whose first lease in the overload came after 781 ms, and was still only 44 ms long. So `known_issue_a_crowd_whose_relays_are_suddenly_100_times_slower_refuses_checks` remains, with 1 refusal where there were 255.
+
 ## Slow nodes, or relays that have lost them
 
 To a cache these look alike: its relays answer, and lack leases. In the first case every site has the trouble, and turning to the nodes makes it last. In the second only the nodes can help.
@@ -69,7 +88,7 @@ Idle links cost the nodes too: 10,000 caches with 3 lifelines each asked 30,000 
 
 ## Size
 
-The aim was half the lines and a third of the time constants. The cache's half had 1,465 lines and 33 constants, and has about 1,590 and 19. **So it is no shorter.** The states and the budget take a sixth of it. The rest is what the scenes ask for: partial leases, long ranges on thin lines, compacted logs, registrars, lifelines, and now the slow nodes.
+The aim was half the lines and a third of the time constants. The cache's half had 1,465 lines and 33 constants, and has about 1,620 and 20. **So it is no shorter.** The states and the budget take a sixth of it. The rest is what the scenes ask for: partial leases, long ranges on thin lines, compacted logs, registrars, lifelines, and now the slow nodes.
 
 ## Not done
 
