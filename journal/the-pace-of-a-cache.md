@@ -82,13 +82,14 @@ Idle links cost the nodes too: 10,000 caches with 3 lifelines each asked 30,000 
 
 - **That one request at a time suits every near cache.** Seed 177 of the simulation has a fixed lease of 100 ms behind a relay that takes 150 ms over each. Such a cache overlaps its requests, as a distant one does.
 - **That the time for a move within the site counts from a failure.** A cache that had moved because its home was reluctant waited two of the new home's cycles, and lapsed for 617 ms at a round trip of 200. It now counts from when the site's last lease was due.
+- **That every site needs 100 ms for a move within it.** Seed 1606 has a site with one relay, whose checks then waited for nothing.
 - **That a relay's every late answer is a failure.** A frozen relay answers all its questions when it thaws, and one freeze kept its caches away for a minute. One spell of silence now counts once.
 - **Sparing the nodes kept a cache from one that was already serving it**, since the node's leases kept moving the moment of last resort.
 - **A cache that sleeps longer counts less of a stall as an absence** (H7). With longer leases a starved cache ended its roll call too soon, which a test of restores caught. After a long stall it now plans its ticks 20 ms apart.
 
 ## Size
 
-The aim was half the lines and a third of the time constants. The cache's half had 1,465 lines and 33 constants, and has about 1,620 and 20. **So it is no shorter.** The states and the budget take a sixth of it. The rest is what the scenes ask for: partial leases, long ranges on thin lines, compacted logs, registrars, lifelines, and now the slow nodes.
+The aim was half the lines and a third of the time constants. The cache's half had 1,465 lines and 33 constants, and has about 1,600 and 20. **So it is no shorter.** The states and the budget take a sixth of it. The rest is what the scenes ask for: partial leases, long ranges on thin lines, compacted logs, registrars, lifelines, and now the slow nodes.
 
 ## Not done
 

@@ -121,6 +121,17 @@ fn an_adaptive_lease_ends_in_time_on_a_muted_server_however_long_its_request_was
 }
 
 #[test]
+fn a_small_site_turns_to_near_nodes_at_once_when_its_only_relay_freezes() {
+    let mut world = World::new(3);
+    let site = world.add_site(1, Duration::ZERO);
+    world.add_caches(4, &site);
+    world.settle();
+    world.freeze([At::Relay(site[0])]);
+    world.run(ms(1_000));
+    assert_eq!(world.longest_lapse(0..4), Duration::ZERO);
+}
+
+#[test]
 fn a_site_whose_relays_all_freeze_turns_to_the_nodes_before_a_long_lease_has_ended() {
     for (settings, most) in [(Settings::default(), ms(120)), (fixed(ms(500)), Duration::ZERO)] {
         for phase in (0..100).step_by(10) {

@@ -115,9 +115,13 @@ impl Homes {
     }
 
     /// When a site has had the time for a move between its own relays. So one relay's failure costs the
-    /// site's line nothing.
+    /// site's line nothing. A small site with only one has nothing to wait for.
     pub(super) fn nodes_allowed_at(&self) -> Option<Moment> {
         let (from, _, at) = self.left.filter(|it| !self.contacts[it.0].is_node())?;
+        let well = self.contacts.iter().filter(|it| !it.is_node() && it.readiness.grants());
+        if well.count() < 2 && self.site_size() <= SMALL_SITE {
+            return Some(at).filter(|_| self.home == Some(from));
+        }
         let has_served = |it: &&Contact| it.talk.as_ref().is_some_and(|talk| talk.has_answered);
         let site = self.contacts.iter().filter(|it| !it.is_node()).filter(has_served);
         let late_at = site.filter_map(Contact::late_at).max().map_or(at, |late_at| late_at.max(at));
