@@ -57,4 +57,6 @@ A relay with that name makes up a boot id, and only while it listens on loopback
 
 - **The simulation's scene `witnesses`** runs the real cache and relays. It pauses and reverts a server, a server with one witness, and any witnesses alone, among lost, repeated and late datagrams, restores and changes of roster. Some seeds have holds, and some two witnesses on one kernel.
   After every step it asks whether any check could be proved at that moment, and holds that to promise 2. A test pauses the server with two witnesses, and demands stale answers.
-- **Each of 19 mutants** breaks one clause. The one that lets an unusable lease move the bounds survived at first: the test's cache was so far behind that it was granted only empty leases.
+- **Real guests under QEMU** are paused and reverted, alone and with one witness. No answer was stale. A guest with two witnesses that pretended to be apart did allow what had been revoked, as it should.
+  That test is not kept: in a second run, on one emulated core of a crowded machine, the guest held its witnesses too seldom for any of 20 pauses to show it. No test pauses a real witness by itself.
+- **Each mutant** breaks one clause. The one that lets an unusable lease move the bounds survived at first: the test's cache was so far behind that it was granted only empty leases.

@@ -128,6 +128,10 @@ impl<M: Model> Server<M> {
         self.replica()?.home().map(RelayAt::of)
     }
 
+    pub(crate) fn has_lost_witnesses(&self) -> bool {
+        self.replica().is_some_and(Replica::has_lost_witnesses)
+    }
+
     /// The history that it holds, if it is running.
     pub(crate) fn history(&self) -> Option<HistoryId> {
         self.replica().and(self.host.regions.last()).map(|region| region.state().history)

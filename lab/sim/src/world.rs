@@ -232,6 +232,9 @@ impl<M: Model> World<M> {
             self.env.tally.count(Count::StormsWithARandomPolicy);
         } else {
             self.recover(plan)?;
+            if plan.scene == Scene::Witnesses {
+                self.go_back_to_witnesses()?;
+            }
             if plan.has_holds {
                 self.count_holds_exactly()?;
                 self.lose_a_server_with_holds()?;

@@ -12,12 +12,12 @@ use super::World;
 use super::storm::BOTH_LANES;
 use crate::clock::{Time, ms};
 use crate::dice::Dice;
-use crate::judge::Verdict;
+use crate::judge::{Verdict, require};
 use crate::network::Lane;
 use crate::party::{NodeId, RelayAt, ServerId, StationId};
 use crate::plan::{Plan, Site, Weather};
 use crate::relay::Relay;
-use crate::server::Image;
+use crate::server::{Image, Server};
 use crate::store::Model;
 use crate::tally::Count;
 
@@ -25,6 +25,7 @@ use crate::tally::Count;
 pub(super) const ONE_SEED_IN: u64 = 10;
 
 const GUEST: ServerId = ServerId(0);
+const LONGEST_WITHOUT_WITNESSES: Duration = ms(70_000);
 const INCIDENTS: usize = 5;
 
 /// The machines that are struck together.
@@ -93,6 +94,14 @@ impl<M: Model> World<M> {
             self.strike_together(&Company { has_server, witnesses })?;
         }
         Ok(())
+    }
+
+    /// In the calm, every server takes the new name that it needs.
+    pub(super) fn go_back_to_witnesses(&mut self) -> Verdict {
+        let are_back = |world: &Self| !world.servers.iter().any(Server::has_lost_witnesses);
+        let is_back = self.run_until(LONGEST_WITHOUT_WITNESSES, are_back)?;
+        require!(is_back, Stuck, "a server has not gone back to its witnesses");
+        self.become_well(LONGEST_WITHOUT_WITNESSES)
     }
 
     /// Saves the machines, perhaps lets them run on, and has them go on from what was saved.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use inforce_index::{Reader, boottime};
-use inforce_protocol::proof::{Contact, Role};
+use inforce_protocol::proof::{Contact, Role, Thinning};
 
 use super::Grade;
 
@@ -28,6 +28,11 @@ pub(super) fn examine(region: &Reader, has_proved: bool) -> (Grade, String) {
         let cause =
             "the agent's datagrams are blocked, or the nodes are down or of an older release";
         (false, format!("{slow}: {cause}. {OPEN_THE_PORT}."))
+    } else if contacts.thinning() != Thinning::NONE {
+        let share = 1u32 << contacts.thinning().get();
+        let advice = "Let each request's checks share a proof, or give those machines more cores";
+        let cause = format!("those who prove checks have room for only 1 in {share}");
+        (false, format!("{cause}, and the rest take the slow fallback. {advice}."))
     } else if !has_proved {
         let cause = "this process's datagrams are blocked, though the agent's are not";
         (false, format!("{slow}: {cause}. {OPEN_THE_PORT}, from the workers too."))

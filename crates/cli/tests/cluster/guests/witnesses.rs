@@ -3,10 +3,10 @@
 use inforce_link::{Authority, Credentials, Placement};
 use inforce_protocol::ClockSetting;
 
-use super::{Allow, Cluster, Guest, Server, eventually, routes};
+use super::{Cluster, Guest, Server, eventually, routes};
 
-/// The first `inside` relays run in the guest, with certificates that state this `placement`.
-async fn boot(inside: usize, placement: Placement) -> Server {
+/// The first `inside` relays run in the guest.
+async fn boot(inside: usize) -> Server {
     let cluster = Cluster::start_with(|config| {
         config.servers = 0;
         config.sites = 1;
@@ -17,7 +17,7 @@ async fn boot(inside: usize, placement: Placement) -> Server {
     })
     .await;
     let authority = Authority::open(&cluster.dir().join("ca")).unwrap();
-    let statement = Vec::from_iter(placement.dns_name().map(String::from));
+    let statement = Vec::from_iter(Placement::Separate.dns_name().map(String::from));
     let mut flags = "--lease 2s --site site-1".to_owned();
     let mut beside = Vec::new();
     for (nth, relay) in cluster.relays().iter().enumerate() {
@@ -45,25 +45,11 @@ async fn boot(inside: usize, placement: Placement) -> Server {
 #[tokio::test]
 #[ignore = "needs QEMU: run `cargo xtask test guests`"]
 async fn a_guest_with_witnesses_allows_nothing_that_was_revoked_meanwhile() {
-    boot(0, Placement::Separate).await.allows_nothing_revoked("none").await;
+    boot(0).await.allows_nothing_revoked("none").await;
 }
 
 #[tokio::test]
 #[ignore = "needs QEMU: run `cargo xtask test guests`"]
 async fn nor_does_one_that_is_paused_and_reverted_with_a_witness() {
-    boot(1, Placement::Separate).await.allows_nothing_revoked("none").await;
-}
-
-/// This breaks the stated assumption, and so shows that the other tests could fail.
-#[tokio::test]
-#[ignore = "needs QEMU: run `cargo xtask test guests`"]
-async fn a_guest_that_is_paused_with_two_witnesses_which_seem_apart_answers_from_the_past() {
-    let mut server = boot(2, Placement::Pretended).await;
-    // A pause may find the guest between two leases.
-    for _ in 0..20 {
-        if server.answer_after_a_pause().await == Allow {
-            return;
-        }
-    }
-    panic!("no answer was stale");
+    boot(1).await.allows_nothing_revoked("none").await;
 }
