@@ -51,3 +51,4 @@ That is 0.23 of the bytes, where the target is 0.15. The ratio falls as the stat
 Under load the rule gives about 0.03 at 300 million grants, 0.1 at 60 million, and 0.4 below 10 million. Those too are estimates. A run of 60 s showed nothing, since each build wrote one base in it.
 
 A node saved up to 32 MiB of ranges with each snapshot, for the sake of checkpoints that lag. It now appends only the new ones, and at most 4 MiB. That was not measured by itself.
+At first it did so at any cluster version, since the file is only a shortcut. The rolling upgrade passed, but its logs showed three agents downloading the state: the nodes had gone back to 0.3, which could not read the file. Until the version rises, a node now writes the old one.

@@ -128,7 +128,9 @@ impl Store {
         for catalog in &mut self.catalogs {
             let id_limit @ 1.. = changes.id_limit(catalog.space) else { continue };
             let heads = catalog.heads(&mut batch, id_limit)?;
-            let (body, levels, encoded) = (&mut self.body, &mut self.levels, changes.encoded);
+            let body = &mut self.body;
+            let levels = &mut self.levels;
+            let encoded = changes.encoded;
             let mut rewriter = Rewriter { batch: &mut batch, catalog, encoded, body, levels };
             let mut hints = Vec::new();
             loop {

@@ -113,7 +113,8 @@ mod tests {
             self.weight += weight;
             self.written += weight;
             if self.due.base_at(self.weight, self.base) {
-                (self.base, self.weight) = (self.state, 0);
+                self.base = self.state;
+                self.weight = 0;
                 self.written += self.base;
             }
         }

@@ -65,7 +65,9 @@ impl Cache {
             let id = writer.view().id(Space::Subject, &name_at(at));
             assert_eq!(id, (at <= position).then_some(Id(at as u32)), "at position {position}");
         }
-        (self.head, self.writer, self.suppliers) = (head, writer, suppliers);
+        self.head = head;
+        self.writer = writer;
+        self.suppliers = suppliers;
         Some(position)
     }
 

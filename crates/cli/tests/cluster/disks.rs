@@ -177,7 +177,11 @@ async fn a_power_cut_that_drops_every_unsynced_byte_spares_the_checkpoint_and_it
 
 #[tokio::test]
 async fn a_power_cut_spares_the_deltas_of_a_checkpoint_and_damage_to_them_costs_no_download() {
-    let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (1, 1)).await;
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 1;
+    })
+    .await;
     let server = cluster.server(0);
     crate::storage::grow(&cluster, 12).await;
     cluster.write([reader("ana").grant()]).await;

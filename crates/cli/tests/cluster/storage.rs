@@ -114,7 +114,11 @@ async fn a_node_writes_little_for_a_few_changes_to_a_large_state() {
 /// The name of an attachment is random, and stays with its bytes.
 #[tokio::test]
 async fn a_restore_hands_on_the_base_of_its_backup_and_does_not_write_it_again() {
-    let cluster = Cluster::start_with(|config| (config.nodes, config.servers) = (1, 0)).await;
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 0;
+    })
+    .await;
     let node = &cluster.nodes()[0];
     let largest = || {
         let dirs = fs::read_dir(&node.data).unwrap().flatten();
@@ -125,7 +129,8 @@ async fn a_restore_hands_on_the_base_of_its_backup_and_does_not_write_it_again()
     };
     grow(&cluster, 1).await;
     cluster.inforce("backup monday").run().await.ended(0, "wrote monday");
-    let (base, grants) = (largest(), cluster.export().await);
+    let base = largest();
+    let grants = cluster.export().await;
 
     node.kill();
     node.wipe().and_then(|()| node.start()).unwrap();

@@ -23,7 +23,7 @@ const FILE: &str = "ranges";
 /// Names the format of the records.
 const SEED: u64 = u64::from_le_bytes(*b"ranges 4");
 
-/// Release 0.3 replaced a file of one record.
+/// Release 0.3 replaces a file of one record, and reads no other.
 const THIRD_MAGIC: &str = "inforce ranges 3\n";
 
 /// Twice what a cache lets its checkpoint fall behind, as the window weighs ranges.
@@ -62,6 +62,19 @@ impl SavedRanges {
 
     fn appendable(&self) -> Option<(Chain, Mark)> {
         self.end.lock().filter(|(chain, _)| chain.bytes() < LONGEST_FILE)
+    }
+
+    /// The same as [`save`](Self::save), for a node that may yet go back to release 0.3 (V1).
+    pub(super) fn save_third(
+        &self,
+        history: &LogPrefix,
+        start: Position,
+        ranges: Vec<Range>,
+    ) -> io::Result<()> {
+        *self.end.lock() = None;
+        let record: Record = (Version::THIRD, history.clone(), start, ranges);
+        let record = postcard::to_stdvec(&record).map_err(io::Error::other)?;
+        inforce_files::write_checked(&self.file, THIRD_MAGIC, &record)
     }
 
     /// Saves the `ranges` that lead from `start` to the end of `history`. Blocks.
@@ -194,13 +207,14 @@ mod tests {
     }
 
     #[test]
-    fn the_file_of_release_0_3_is_read() {
+    fn the_file_of_release_0_3_is_written_and_read() {
         let data = tempfile::tempdir().unwrap();
         let saved = SavedRanges::open(data.path()).unwrap();
         let (expected, histories) = log(1);
+        saved.save_third(&histories[2], Position::ZERO, expected.clone()).unwrap();
         let record = (Version::THIRD, &histories[2], Position::ZERO, &expected);
-        let record = postcard::to_stdvec(&record).unwrap();
-        inforce_files::write_checked(&saved.file, THIRD_MAGIC, &record).unwrap();
+        let written = inforce_files::read_checked(&saved.file, "inforce ranges 3\n").unwrap();
+        assert_eq!(written, postcard::to_stdvec(&record).ok());
         assert_eq!(ranges(&saved.load(&histories[1])), None);
         assert_eq!(ranges(&saved.load(&histories[2])).unwrap(), expected);
     }

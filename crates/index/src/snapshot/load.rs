@@ -109,7 +109,9 @@ fn load_space(
     mut cutter: Cutter<impl Read>,
     position: Position,
 ) -> Result<(), WriteError> {
-    let (region, space, id_limit) = (batch.region, catalog.space, cutter.unseen.end);
+    let region = batch.region;
+    let space = catalog.space;
+    let id_limit = cutter.unseen.end;
     let heads = catalog.first_heads(batch, id_limit)?;
     let new_writer = || RecordWriter::new(region, space, heads, id_limit, position);
     let mut first = new_writer();
@@ -147,7 +149,8 @@ fn write_on_all_cores<'a>(
     let help = || work_off((new_writer(), heap.arena()));
     thread::scope(|scope| {
         let crew = Crew::start(scope, helpers, &help);
-        let (mut writer, mut arena) = (new_writer(), heap.arena());
+        let mut writer = new_writer();
+        let mut arena = heap.arena();
         // It is dropped on any return, which ends the crew.
         let queue = queue;
         while !cutter.has_ended {

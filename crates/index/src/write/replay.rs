@@ -105,7 +105,9 @@ impl Stretch<'_> {
         let Self { region, encoded, position, .. } = *self;
         let heads = catalog.present_heads(region)?;
         let mut garbage = Garbage { position, ..Garbage::default() };
-        let (mut body, mut levels, mut new) = (Vec::new(), Levels::default(), Vec::new());
+        let mut body = Vec::new();
+        let mut levels = Levels::default();
+        let mut new = Vec::new();
         for window in Share::windows(changes) {
             let batch = &mut Batch { region, heap: arena, garbage: &mut garbage };
             Rewriter { batch, catalog, encoded, body: &mut body, levels: &mut levels }

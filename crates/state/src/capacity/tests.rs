@@ -501,7 +501,9 @@ fn only_a_new_cluster_gets_a_ceiling_that_holds_300_million_grants() {
         }
         state.size().ceiling_bytes / 1_000_000
     };
-    let (new, third, fourth) = (Version::default(), Version::THIRD, Version::FOURTH);
+    let new = Version::default();
+    let third = Version::THIRD;
+    let fourth = Version::FOURTH;
     assert_eq!(ceiling(new, None, &[fourth]), 8_000);
     assert_eq!(ceiling(new, Some(1_500_000_000), &[fourth]), 1_500);
     assert_eq!(ceiling(new, None, &[third, fourth]), 4_000);
