@@ -1,3 +1,5 @@
+//! Checkpoints on a real disk, with cuts, damage and failures at each step.
+
 use std::fs;
 
 use inforce_index::{Delta, Id, Space};
