@@ -53,6 +53,24 @@ Now a name is kept until it has had leases for 0.5 s, and twice as long after ea
 **On one machine** all relays have one boot id, and the rule counts them as one. A switch that turned the rule off would have been a switch in production too. So `up` and the laboratory put another name into their relays' certificates, which `setup` never does.
 A relay with that name makes up a boot id, and only while it listens on loopback and all its seeds are there. That is sound as well as convenient: the nodes share its kernel, so their waits stop whenever it does. The server's rule is the same in both cases.
 
+## Figures
+
+`INFORCE_CLOCK=none inforce-lab bench steady relay-frozen storm --sites 1 --distances 85ms --separate-hosts`, with 1,667 checks a second on each server and 500 writes. Each row is one run of 8 s, in an optimized test build.
+All processes shared 4 cores, on a machine whose other work had a load of about 90. Times are the call's, in ms. No answer was stale, and no healthy server refused.
+
+| servers, distance | proof | scenario | p50 | p99 | checks made |
+| --- | --- | --- | --- | --- | --- |
+| 3, 85 ms | the nodes | steady | 92 | 97 | 5% |
+| 3, 85 ms | witnesses | steady | 0.032 | 2.5 | all |
+| 3, 85 ms | witnesses | one frozen for 3 s | 0.031 | 2.8 | all |
+| 4, 85 ms | witnesses | steady | 0.33 | 6.6 | all |
+| 4, 85 ms | witnesses | storm | 0.66 | 7.3 | all |
+| 4, 150 ms | witnesses | steady | 0.055 | 3.8 | all |
+| 4, 150 ms | witnesses | one frozen for 3 s | 0.055 | 4.2 | all |
+
+**These runs do not show the target of 1 ms at p99.** The tail does not grow with the distance, and is about what a wait for a core took there, but only an idle machine can settle that.
+In the storm, writes took 502 ms at p99 with witnesses and 736 ms without, in one run each. Both are mostly a frozen server's lease, which behind such a relay lasts over 4 round trips.
+
 ## What was checked
 
 - **The simulation's scene `witnesses`** runs the real cache and relays. It pauses and reverts a server, a server with one witness, and any witnesses alone, among lost, repeated and late datagrams, restores and changes of roster. Some seeds have holds, and some two witnesses on one kernel.

@@ -73,10 +73,7 @@ impl Api {
                 .map(|node| self.status_of(node, &membership.roster))
                 .collect(),
             leases: LeaseLengths::of(leased.map(|it| it.lease_ms)),
-            relays: {
-                let witnesses = self.node.credentials.linked_witnesses();
-                self.leases.relays().iter().map(|it| relay_status(it, &witnesses)).collect()
-            },
+            relays: self.relay_statuses(),
             caches: listed,
             scopes: Vec::new(),
             missing_servers: self.leases.missing().into_iter().map(|(name, _)| name).collect(),
@@ -97,6 +94,11 @@ impl Api {
                 inforce_api::time(self.peers.wall_clock.unix_ms()),
             ),
         }
+    }
+
+    fn relay_statuses(&self) -> Vec<inforce_api::RelayStatus> {
+        let witnesses = self.node.credentials.linked_witnesses();
+        self.leases.relays().iter().map(|it| relay_status(it, &witnesses)).collect()
     }
 
     fn stopped_providers(&self, rights: &AppliedRights) -> Vec<StoppedProvider> {

@@ -242,7 +242,8 @@ fn a_reverted_server_proves_nothing_until_it_has_a_new_name_and_new_leases() {
 #[test]
 fn a_server_that_keeps_losing_its_witnesses_keeps_its_leases_and_takes_few_new_names() {
     let mut site = Site::new([1, 2, 3], ms(85), Settings::default());
-    let (mut renames, mut rounds_with_a_lease) = (0, 0);
+    let mut renames = 0;
+    let mut rounds_with_a_lease = 0;
     for _ in 0..3_000 {
         site.leap(&ALL, STEP);
         site.round(&ALL);

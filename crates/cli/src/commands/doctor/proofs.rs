@@ -37,7 +37,8 @@ pub(super) fn examine(region: &Reader, has_proved: bool) -> (Grade, String) {
         let cause = "this process's datagrams are blocked, though the agent's are not";
         (false, format!("{slow}: {cause}. {OPEN_THE_PORT}, from the workers too."))
     } else if is_witnessed {
-        let (count, away) = (witnesses.clone().count(), furthest(witnesses));
+        let count = witnesses.clone().count();
+        let away = furthest(witnesses);
         (true, format!("each check asks 2 of {count} witnesses for the time, {away:.1?} away."))
     } else {
         let first = contacts.first(0);

@@ -27,7 +27,8 @@ async fn boot(inside: usize) -> Server {
             let identity = Credentials::load(&relay.tls).unwrap().identity().clone();
             let lifetime = Authority::DEFAULT_LIFETIME;
             authority.issue_for_hosts(&identity, &statement, lifetime, &relay.tls).unwrap();
-            let (tls, nodes) = (relay.tls.display(), routes(&cluster));
+            let tls = relay.tls.display();
+            let nodes = routes(&cluster);
             let command =
                 format!("inforce relay --tls {tls} --listen {address} --longest-lease 2s {nodes}");
             beside.push((command, relay.tls.clone()));
