@@ -2,10 +2,11 @@
 
 use std::ffi::{OsString, c_int};
 use std::fs::{self, File, Metadata, Permissions};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::net::UdpSocket;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU32;
@@ -150,6 +151,7 @@ fn beside(place: &Path, suffix: &str) -> PathBuf {
 }
 
 /// Opens the very file that is at `place`, by its [second name](SECOND_NAME) if it has that.
+/// Every refused check comes here, so it allocates only if `place` is a symbolic link.
 pub(crate) fn open_region(place: &Path, access: Access) -> io::Result<File> {
     let flags = match access {
         Access::Read => OFlags::RDONLY,
@@ -157,13 +159,20 @@ pub(crate) fn open_region(place: &Path, access: Access) -> io::Result<File> {
     } | OFlags::CLOEXEC
         | OFlags::NONBLOCK;
     let second_name_of = |path: &Path| -> Option<File> {
-        let name = beside(path, SECOND_NAME);
+        let mut buffer = [0; libc::PATH_MAX as usize];
+        let mut name = io::Cursor::new(&mut buffer[..]);
+        name.write_all(path.as_os_str().as_bytes()).ok()?;
+        name.write_all(SECOND_NAME.as_bytes()).ok()?;
+        let name = &name.get_ref()[..name.position() as usize];
         let file =
             File::from(rustix::fs::open(name, flags | OFlags::NOFOLLOW, Mode::empty()).ok()?);
         (file_id(&file.metadata().ok()?) == file_id(&place.metadata().ok()?)).then_some(file)
     };
     // The region may have been replaced between the two looks, or `place` may be a link to it.
-    let second_try = || second_name_of(&fs::canonicalize(place).ok()?);
+    let second_try = || match place.is_symlink() {
+        true => second_name_of(&fs::canonicalize(place).ok()?),
+        false => second_name_of(place),
+    };
     if let Some(file) = second_name_of(place).or_else(second_try) {
         return Ok(file);
     }
