@@ -27,6 +27,9 @@ const MOST_SLACK: Duration = Duration::from_millis(400);
 const TIMES_WORST: f64 = 1.5;
 const TIMES_QUEUEING: u32 = 4;
 
+/// No lease tries to outlast a longer stall. A check that has met one loses little by a round trip more.
+const LONGEST_STALL: Duration = Duration::from_millis(40);
+
 /// A longer round means that machines are crowded, and that any of them may stall for several rounds.
 const CROWDED_ROUND: Duration = Duration::from_millis(20);
 const ROUNDS_OF_A_STALL: u32 = 3;
@@ -143,12 +146,23 @@ impl Lengths {
         self.cycle = round.max(outlook.asks_nodes.unwrap_or_default());
     }
 
-    /// Returns the slack that a median server's `worst` delay and the present `queueing` call for. A delay
-    /// of more than a long lease is an outage, and counts as no more.
-    pub(super) fn measure(&mut self, worst: Duration, queueing: Duration) -> Duration {
-        let for_worst = worst.min(DEFAULT_LONGEST_LEASE).mul_f64(TIMES_WORST);
+    /// Returns the slack that the median server's `worst` delay, that of the `nodes` and the present
+    /// `queueing` call for. Late nodes make every server's checks wait, so more of their delay counts.
+    pub(super) fn measure(
+        &mut self,
+        worst: Duration,
+        nodes: Duration,
+        queueing: Duration,
+    ) -> Duration {
+        let worst = worst.min(LONGEST_STALL).max(nodes.min(DEFAULT_LONGEST_LEASE));
+        let for_worst = worst.mul_f64(TIMES_WORST);
         self.measured = for_worst.max(queueing * TIMES_QUEUEING).clamp(LEAST_SLACK, MOST_SLACK);
         self.measured
+    }
+
+    /// Whether the thread needs more slack than any stall of a server calls for.
+    pub(super) fn is_crowded(&self) -> bool {
+        self.measured > DEFAULT_LONGEST_LEASE
     }
 
     /// The lease of a cache beside its relay.
@@ -190,7 +204,7 @@ impl Lengths {
     ) -> Duration {
         let longest = self.longest.max(self.usual.saturating_mul(2)).max(4 * self.cycle);
         let allowed = match fixed {
-            Some(length) => length.min(longest).min(MAX_CACHE_LEASE),
+            Some(length) => length.min(longest),
             None if least > longest => self.common(),
             None => {
                 let needed = self.lasting(least.saturating_sub(HEARTBEAT));

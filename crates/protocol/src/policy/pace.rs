@@ -183,8 +183,8 @@ impl Pace {
             weighted_median(&mut votes).unwrap_or_default()
         };
         let worst = median(&|it| it.worst_delay.highest(now, LATELY / 2));
-        let slack =
-            self.lengths.measure(worst.max(self.outlook.nodes_delay), self.pacer.queueing());
+        let queueing = self.pacer.queueing();
+        let slack = self.lengths.measure(worst, self.outlook.nodes_delay, queueing);
         self.needed_lease = median(&|it| it.fixed.unwrap_or(needed_by_cache(it.least, slack)));
     }
 
@@ -284,7 +284,7 @@ impl Pace {
 
     /// P2, P3: the lease that a cache is to get.
     pub(crate) fn offer(&mut self, now: Moment, follower: &mut Follower, wish: Wish) -> Offer {
-        let fixed = wish.health.has_fixed_lease.then_some(wish.length);
+        let fixed = wish.health.has_fixed_lease.then_some(wish.length.min(MAX_CACHE_LEASE));
         follower.is_spare = wish.health.is_spare;
         follower.distance = distance_of_cache(wish.least);
         let server = self.servers.entry(follower.server).or_default();
@@ -344,6 +344,12 @@ impl Pace {
             true => follower.renew_at,
             false => Moment::ZERO,
         }
+    }
+
+    /// Whether the answer to a question that was `asked` then may go before the turns. In a crowd it waits
+    /// for those, up to a long round: they end the lapses that make caches ask.
+    pub(crate) fn answers_first(&self, now: Moment, asked: Moment) -> bool {
+        !self.lengths.is_crowded() || now >= asked + LONGEST_ROUND
     }
 
     /// The earliest turn that is free.

@@ -22,7 +22,9 @@ use crate::policy::Overrule;
 use crate::policy::pace::{Outlook, Pace};
 use crate::policy::tuning::{LEFT_FOR, RELAY_PROBES_EVERY};
 use crate::timeline::Timeline;
-use crate::{CacheName, CacheRequest, CacheView, FromRelay, LogPrefix, Moment, Readiness, ToRelay};
+use crate::{
+    CacheName, CacheRequest, CacheView, FromRelay, Grant, LogPrefix, Moment, Readiness, ToRelay,
+};
 
 /// How often a table counts how far its servers have got, while a write waits for some of them (P1).
 const COUNT_EVERY: Duration = Duration::from_millis(10);
@@ -51,6 +53,8 @@ pub struct Table {
     /// Those that any of the relay's tables has lately heard.
     servers: u32,
     steps: VecDeque<Step>,
+    /// Answers without a lease, each with its link and its time.
+    answers: VecDeque<(usize, Moment, Grant)>,
     counted_at: Moment,
     digested_at: Moment,
     pruned_at: Moment,
@@ -74,6 +78,7 @@ impl Table {
             slot: Slot::default(),
             servers: 0,
             steps: VecDeque::new(),
+            answers: VecDeque::new(),
             counted_at: Moment::ZERO,
             digested_at: Moment::ZERO,
             pruned_at: Moment::ZERO,
@@ -115,6 +120,7 @@ impl Table {
             self.caches.book[last.row].about.links -= 1;
             self.caches.has_changed[1] = true;
         }
+        self.answers.retain(|&(to, ..)| to != link);
         self.steps.retain(|step| match *step {
             Step::Turn { link: to, .. } | Step::Send(to, _) | Step::StopFeeding(to) => to != link,
         });
@@ -308,7 +314,7 @@ impl Table {
         let mut asked = std::mem::take(&mut link.asked);
         if std::mem::take(&mut link.is_owed_news) {
             let grant = self.reply(now, &last, last.id, last.arrived);
-            self.steps.push_back(Step::Send(index, FromRelay::Grant(grant)));
+            self.answers.push_back((index, now.raw, grant));
         }
         for request in asked.iter_mut().rev().take_while(|it| it.round == Asked::UNSYNCED) {
             self.admit(now, index, &last, request, round);

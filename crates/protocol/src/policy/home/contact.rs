@@ -209,9 +209,9 @@ impl Contact {
         self.rests_until = Moment::ZERO;
     }
 
-    /// The same, unless it has yet to answer the last request.
-    pub(super) fn probe_if_idle(&mut self) {
-        if self.unanswered_since.is_none() {
+    /// The same, unless it has yet to answer the last request, or has just done so slowly.
+    pub(super) fn probe_if_idle(&mut self, now: Moment) {
+        if self.unanswered_since.is_none() && now >= self.answered_at + 4 * self.queued {
             self.probe_now();
         }
     }

@@ -152,7 +152,7 @@ impl Homes {
             let is_doubted = is_far && contact.talk.is_none() && contact.answered_at < since;
             let is_asked = if other == index { !is_far || is_suspect } else { is_doubted };
             if is_asked {
-                contact.probe_if_idle();
+                contact.probe_if_idle(now);
             }
         }
         is_far && !is_suspect

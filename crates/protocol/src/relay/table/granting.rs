@@ -7,7 +7,7 @@ use crate::policy::Terms;
 use crate::policy::pace::{Turn, Wish};
 use crate::relay::link::{Asked, Last, Queue};
 use crate::relay::{Clocks, Step};
-use crate::{Grant, Lease, MAX_CACHE_LEASE, Moment, Position, RequestId, Want};
+use crate::{FromRelay, Grant, Lease, MAX_CACHE_LEASE, Moment, Position, RequestId, Want};
 
 impl Table {
     /// The next thing to send. Call it after a sync, until there is none.
@@ -15,6 +15,16 @@ impl Table {
         if let Some(step) = self.steps.pop_front() {
             return Some(step);
         }
+        let is_first =
+            self.answers.front().is_some_and(|it| self.pace.answers_first(now.raw, it.1));
+        let turn = if is_first { None } else { self.next_turn(now) };
+        turn.or_else(|| {
+            let (link, _, grant) = self.answers.pop_front()?;
+            Some(Step::Send(link, FromRelay::Grant(grant)))
+        })
+    }
+
+    fn next_turn(&mut self, now: Clocks) -> Option<Step> {
         while let Some(link) = self.turns.pop_timer(now.raw) {
             self.schedule(now, link);
         }

@@ -76,8 +76,7 @@ fn a_crowd_whose_relays_are_suddenly_30_times_slower_refuses_nothing() {
 
 /// The relays' 6 threads could still give each cache a turn every 200 ms, a tenth of the longest lease.
 #[test]
-#[should_panic(expected = "healthy caches refused")]
-fn known_issue_a_crowd_whose_relays_are_suddenly_100_times_slower_refuses_checks() {
+fn a_crowd_whose_relays_are_suddenly_100_times_slower_refuses_nothing() {
     slow_down_suddenly(100);
 }
 
