@@ -1,6 +1,6 @@
 # Overload fed itself, until healthy caches refused
 
-State: open in part. It is mended for 2,400 private caches on 8 cores, and for 9,600 on 32 unless the host withholds some.
+State: mended in the simulation and the protocol's tests, by [the relay's pace](../the-relay-sets-the-pace.md#the-guard-against-overload) and [the cache's](../the-pace-of-a-cache.md). It is open for agents of 0.3. The rest of this page is from before those changes, and its `known_issue_` tests now pass under other names.
 
 **How it showed.** [A crowded machine](../the-beat.md#a-crowded-machine-collapses) refused up to half of its healthy checks, nearly all because leases ran out. With 1,600 caches, counters in one relay showed 14,000 to 35,000 requests and up to 3,300 new subscriptions a second, and **no turn at all** for seconds.
 
