@@ -15,17 +15,18 @@ use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use inforce_api::LeaseLengths;
 use inforce_api::client::Client;
+use inforce_protocol::{Moment, Position};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use self::admin::{Admin, Draft};
+use self::admin::{Acknowledged, Admin, Draft};
 pub(crate) use self::overload::Overload;
 use self::picker::Picker;
 use crate::bench::baseline::Baseline;
 use crate::bench::board::Toggle;
-use crate::bench::clock::sleep_until;
+use crate::bench::clock::{self, sleep_until};
 use crate::bench::data::{Data, Key};
 use crate::bench::news::{Audience, Cue, News};
 use crate::bench::scenario::{Burst, Scenario};
@@ -53,6 +54,8 @@ const RESTORE_BATCH: usize = 10_000;
 /// What the administrator saw of one scenario.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Writes {
+    /// Since the zero of this machine's clock.
+    pub began: Duration,
     pub waits: Vec<Wait>,
     pub bursts: Vec<BurstWait>,
     pub overload: Option<Overload>,
@@ -67,6 +70,7 @@ pub(crate) struct Wait {
     /// Since the scenario began.
     pub due: Duration,
     pub took: Duration,
+    pub position: Position,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -137,7 +141,7 @@ impl Load {
         let bursts = scenario.burst().map(|burst| self.draft_bursts(burst, picker));
         self.send(Draft::new(&self.data, Vec::new()))?;
         thread::sleep(JUDGING);
-        let begin = Instant::now() + WARM_UP;
+        let (begin, began) = (Instant::now() + WARM_UP, clock::now().since(Moment::ZERO) + WARM_UP);
         thread::scope(|scope| {
             let waits = scope.spawn(|| self.singles(scenario, picker, begin));
             let end = begin + scenario.length(&self.size);
@@ -153,7 +157,7 @@ impl Load {
             let bytes = self.traffic.since(before);
             let waits = waits.join().expect("the pacer does not panic")?;
             let leases = leases.join().expect("sampling does not panic");
-            Ok(Writes { waits, bursts, overload, leases, bytes })
+            Ok(Writes { began, waits, bursts, overload, leases, bytes })
         })
     }
 
@@ -184,8 +188,9 @@ impl Load {
         }
         let mut waits = Vec::new();
         for (due, request) in sent {
-            let took = self.runtime.block_on(request)?? - due;
-            waits.extend(due.checked_duration_since(begin).map(|due| Wait { due, took }));
+            let Acknowledged { at, position } = self.runtime.block_on(request)??;
+            let took = at - due;
+            waits.extend(due.checked_duration_since(begin).map(|due| Wait { due, took, position }));
         }
         Ok(waits)
     }
@@ -215,12 +220,13 @@ impl Load {
         let due = Instant::now();
         let shared_out = self.colleagues.iter().cycle().zip(drafts);
         let sent: Vec<_> = shared_out.map(|(admin, draft)| self.dispatch(admin, draft)).collect();
-        let mut last = due;
+        let (mut last, mut highest) = (due, Position::ZERO);
         for request in sent {
-            last = last.max(self.runtime.block_on(request)??);
+            let Acknowledged { at, position } = self.runtime.block_on(request)??;
+            (last, highest) = (last.max(at), highest.max(position));
         }
         self.cue(Cue::BurstEnds)?;
-        Ok(Wait { due: due - begin, took: last - due })
+        Ok(Wait { due: due - begin, took: last - due, position: highest })
     }
 
     fn baseline(&self) -> Result<Writes> {
@@ -231,18 +237,22 @@ impl Load {
         let begin = Instant::now();
         let mut waits = Vec::new();
         while begin.elapsed() < self.size.length {
-            waits.push(Wait { due: begin.elapsed(), took: baseline.round()? });
+            waits.push(Wait {
+                due: begin.elapsed(),
+                took: baseline.round()?,
+                position: Position::ZERO,
+            });
             thread::sleep(BETWEEN_BASELINE_ROUNDS);
         }
         self.cue(Cue::End)?;
         Ok(Writes { waits, ..Writes::default() })
     }
 
-    fn dispatch(&self, admin: &Admin, draft: Draft) -> JoinHandle<Result<Instant>> {
+    fn dispatch(&self, admin: &Admin, draft: Draft) -> JoinHandle<Result<Acknowledged>> {
         self.runtime.spawn(admin.clone().send(draft))
     }
 
-    fn send(&self, draft: Draft) -> Result<Instant> {
+    fn send(&self, draft: Draft) -> Result<Acknowledged> {
         self.runtime.block_on(self.admin.clone().send(draft))
     }
 

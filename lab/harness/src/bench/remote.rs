@@ -8,6 +8,7 @@ pub(crate) mod load;
 mod machines;
 pub(crate) mod merge;
 pub(crate) mod servers;
+mod time;
 
 use std::io::{Read, Write};
 use std::ops::Range;

@@ -4,6 +4,7 @@ mod breakdown;
 mod figures;
 mod incident;
 mod loss;
+mod phases;
 mod plot;
 mod text;
 

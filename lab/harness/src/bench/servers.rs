@@ -4,11 +4,13 @@ mod faults;
 mod recorder;
 mod server;
 mod stalls;
+mod trace;
 
 use std::collections::HashSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -24,6 +26,7 @@ pub(crate) use self::recorder::{Checks, Counts, SLOT, Violations};
 use self::recorder::{Source, record};
 use self::server::Server;
 pub(crate) use self::stalls::Stalls;
+pub(crate) use self::trace::{Shares, Trace};
 use crate::bench::board::{Board, Count, Mark, Shards, Tally};
 use crate::bench::clock::{self, poll};
 use crate::bench::news::{Audience, Cue, News};
@@ -64,6 +67,10 @@ pub(crate) struct Home {
 }
 
 impl Home {
+    fn region(&self, server: usize) -> PathBuf {
+        self.memory.join(format!("server-{}", server + 1))
+    }
+
     fn process(
         &self,
         size: &Size,
@@ -93,6 +100,7 @@ pub(crate) struct Servers {
     first: usize,
     servers: Vec<Server>,
     board: Arc<Board>,
+    regions: Vec<PathBuf>,
     /// The ids of the processes that a fault has frozen, which the end of a stall must not thaw.
     frozen: Mutex<HashSet<Option<u32>>>,
     /// Where each agent answers its neighbours, if it does.
@@ -140,7 +148,8 @@ impl Servers {
         let size = size.clone();
         let first = home.servers.start;
         let board = Arc::new(board);
-        Ok(Self { size, first, servers, board, frozen: Mutex::default(), _ports: ports })
+        let regions = home.servers.clone().map(|number| home.region(number)).collect();
+        Ok(Self { size, first, servers, board, regions, frozen: Mutex::default(), _ports: ports })
     }
 
     /// Also returns the cues that will be heard there.
@@ -179,13 +188,21 @@ impl Servers {
         ensure!(cues.recv() == Ok(Cue::Begin), "the load stopped before {scenario} began");
         let begin = Instant::now();
         let began = clock::now();
+        let is_over = AtomicBool::new(false);
         let (mut checks, answered, meter) = thread::scope(|scope| {
             let meter = scope.spawn(|| Meter::start(&self.pids(upstream)));
             let faults = scope.spawn(|| self.inject(&local_faults, begin));
             let throttle = scope.spawn(|| throttle(begin));
             let source = Source { tallies: &self.board.tallies, shards: Shards::of(&self.size) };
-            let checks = record(source, &self.tallies_by_site(), cues, begin)?;
+            let trace = || Trace::record(self.first, &self.regions, &is_over);
+            let trace = self.size.trace.then(|| scope.spawn(trace));
+            let checks = record(source, &self.tallies_by_site(), cues, begin);
             let answered = self.answered();
+            is_over.store(true, Ordering::Relaxed);
+            let mut checks = checks?;
+            checks
+                .traces
+                .extend(trace.map(|it| it.join().expect("it does not panic")).transpose()?);
             faults.join().expect("injecting does not panic")?;
             throttle.join().expect("throttling does not panic")?;
             anyhow::Ok((checks, answered, meter.join().expect("metering does not panic")))

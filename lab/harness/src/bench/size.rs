@@ -85,6 +85,9 @@ pub(crate) struct SizeFlags {
     /// The --clock of the servers alone [default: that of INFORCE_CLOCK, or else steady]
     #[arg(long, value_name = "auto|steady|none")]
     server_clock: Option<ClockSetting>,
+    /// Also report where the time of a write went. Watching costs each machine part of a core
+    #[arg(long)]
+    trace: bool,
     /// How long each scenario is measured
     #[arg(long, default_value_t = 20)]
     seconds: u64,
@@ -108,6 +111,7 @@ pub(crate) struct Size {
     pub lease: Option<Duration>,
     pub fallback: bool,
     pub share: bool,
+    pub trace: bool,
     pub geography: Geography,
     pub server_clock: Option<String>,
     /// Of each scenario.
@@ -123,6 +127,7 @@ impl SizeFlags {
         ensure!(self.seconds > 0 && !self.tick.is_zero(), "--seconds and --tick cannot be zero");
         ensure!(!self.fallback || self.shape != Shape::Private, "--fallback needs agents to ask");
         ensure!(!self.share || self.shape != Shape::Private, "--share needs agents");
+        ensure!(!self.trace || self.shape != Shape::Private, "--trace needs agents");
         let has_victims = self.stalls != Some(Stalls::Relays) || self.geography.has_relays();
         ensure!(has_victims, "--stalls relays needs --sites, with relays");
         self.geography.check(servers)?;
@@ -142,6 +147,7 @@ impl SizeFlags {
             lease: self.lease,
             fallback: self.fallback,
             share: self.share,
+            trace: self.trace,
             geography: self.geography.clone(),
             server_clock: self.server_clock.map(|it| it.to_string()),
             length: Duration::from_secs(self.seconds),
@@ -214,6 +220,7 @@ impl Size {
             lease: None,
             fallback: false,
             share: false,
+            trace: false,
             geography: Geography::default(),
             server_clock: None,
             length: Duration::from_secs(60),

@@ -155,7 +155,7 @@ async fn its_parts_run_apart_and_merge_into_one_report() {
     let lab = Lab::new().await;
     let cluster = lab.cluster(0).await;
     let Parts { load, servers, _port } =
-        Parts::new(&cluster, &format!("storm burst --share {}", tiny()), 2);
+        Parts::new(&cluster, &format!("storm burst --share --trace {}", tiny()), 2);
     let parts = tokio::join!(lab.run(&load), lab.run(&servers[0]), lab.run(&servers[1]));
     for part in <[_; 3]>::from(parts) {
         part.succeeded();
@@ -165,6 +165,9 @@ async fn its_parts_run_apart_and_merge_into_one_report() {
     assert_all_verified(&merged, 2);
     assert_eq!(merged["scenarios"][1]["caches"], 2);
     assert_eq!(merged["lost_machines"], json!([]));
+    let reached = &merged["scenarios"][1]["phases"]["all"]["reached_ms"];
+    let [first, reply] = [0, 4].map(|phase| reached[phase]["p50"].as_f64().unwrap());
+    assert!(0.0 < first && first <= reply, "{reached}");
     let partial = lab.run("bench merge load.json 0.json --json").await.json();
     assert_eq!(partial["scenarios"][1]["caches"], 1);
     assert_eq!(partial["lost_machines"][0]["cause"], "results-missing");

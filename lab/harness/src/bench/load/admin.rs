@@ -32,6 +32,12 @@ pub(super) struct Draft {
     toggles: Vec<Toggle>,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct Acknowledged {
+    pub at: Instant,
+    pub position: Position,
+}
+
 impl Draft {
     pub(super) fn new(data: &Data, toggles: Vec<Toggle>) -> Self {
         let changes = toggles.iter().map(|toggle| {
@@ -65,11 +71,11 @@ impl Admin {
 
     /// Returns when the change was acknowledged. A failure ends the run, since the truth would
     /// be unknown from then on.
-    pub(super) async fn send(self, draft: Draft) -> Result<Instant> {
+    pub(super) async fn send(self, draft: Draft) -> Result<Acknowledged> {
         let flight = self.flights.lock().depart();
         let client = self.client.clone().with_timeout(TIMEOUT);
         let reply = client.write(&draft.request).await.context("a change failed")?;
-        let acknowledged = Instant::now();
+        let acknowledged = Acknowledged { at: Instant::now(), position: reply.position };
         self.announce(flight, draft, reply.position)?;
         Ok(acknowledged)
     }

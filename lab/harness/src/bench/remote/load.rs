@@ -15,7 +15,7 @@ use inforce_api::client::Client;
 use parking_lot::Mutex;
 
 use super::machines::{Machine, Machines};
-use super::{LoadResults, Part, Results, Run, send};
+use super::{LoadResults, Part, Results, Run, send, time};
 use crate::bench::Plan;
 use crate::bench::load::{Load, Writes};
 use crate::bench::news::{Audience, News};
@@ -89,6 +89,9 @@ pub(crate) fn run(args: &Args) -> Result<()> {
     let load = Load::new(&run.size, handle, connect, bulletin.clone(), Traffic::default())?;
     load.import()?;
     eprintln!("the grants are in force; waiting for {} servers", run.size.servers);
+    if run.size.trace {
+        time::serve(args.listen)?;
+    }
     // Only now does it listen, so machines can start their servers as soon as they connect.
     let Machines { present, absent } = Machines::gather(args.listen, &run, args.patience)?;
     let mut losses: Vec<_> = absent.iter().map(|it| it.loss(&run.size, Cause::NeverCame)).collect();

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use inforce_link::NodeAddress;
 use inforce_local::Scratch;
 
-use super::{ALIVE, FAILED, Hello, Part, READY, Results, Run, Share, receive, send};
+use super::{ALIVE, FAILED, Hello, Part, READY, Results, Run, Share, receive, send, time};
 use crate::bench::clock::poll;
 use crate::bench::news::{Audience, Cue};
 use crate::bench::servers::{Home, Servers, Upstream};
@@ -103,7 +103,12 @@ fn play(
     let mut checks = Vec::new();
     for &scenario in &run.scenarios {
         load.write_all(&[READY])?;
-        checks.push(servers.play(scenario, cues, Upstream::default(), |_| Ok(()))?);
+        let mut seen = servers.play(scenario, cues, Upstream::default(), |_| Ok(()))?;
+        for trace in &mut seen.traces {
+            let (ahead, doubt) = time::compare(load.peer_addr()?)?;
+            trace.align(ahead, doubt);
+        }
+        checks.push(seen);
         let part = Part::Servers(args.share, checks.clone());
         Results { run: run.clone(), part }.write(&args.results)?;
     }

@@ -73,8 +73,11 @@ mod tests {
         let fault =
             |at, harm| Fault { at: ms(at), lasts: ms(5_000), harm, victim: Victim::Server(0) };
         let faults = [fault(1_000, FaultKind::Freeze), fault(2_000, FaultKind::Kill)];
-        let waits = [(990, 40), (1_100, 9), (1_700, 99), (2_010, 12)]
-            .map(|(due, took)| Wait { due: ms(due), took: ms(took) });
+        let waits = [(990, 40), (1_100, 9), (1_700, 99), (2_010, 12)].map(|(due, took)| Wait {
+            due: ms(due),
+            took: ms(took),
+            position: Default::default(),
+        });
         let worst = WorstWaits::of(&faults, &waits);
         assert_eq!([worst.silence_ms, worst.crash_ms].map(|it| it.unwrap().max), [40.0, 12.0]);
     }

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::breakdown::{SiteFigures, WorstWaits};
 use super::incident::Incident;
+use super::phases::Phases;
 use crate::bench::histogram::{Histogram, exact_quantile};
 use crate::bench::load::{BurstWait, Writes};
 use crate::bench::scenario::Scenario;
@@ -31,6 +32,7 @@ pub(super) struct Figures {
     pub overload: Option<OverloadFigures>,
     pub incident: Option<Incident>,
     pub worst_wait_at: WorstWaits,
+    pub phases: Option<Phases>,
     pub sites: Vec<SiteFigures>,
     pub lines_late_ms: f64,
     /// Over the whole scenario, and as a node showed them each second.
@@ -108,6 +110,7 @@ impl Figures {
             }),
             incident: Incident::of(&scenario.faults(size), &writes.waits, &checks.timeline),
             worst_wait_at: WorstWaits::of(&scenario.faults(size), &writes.waits),
+            phases: Phases::of(&scenario.faults(size), writes, &checks.traces),
             sites: SiteFigures::all(size, checks),
             lines_late_ms: milliseconds(checks.lines_late),
             leases: overall(&writes.leases),

@@ -75,8 +75,9 @@ mod tests {
         let lasts = SLOT * 50;
         let fault = Fault { at, lasts, harm: FaultKind::ThrottleCpu, victim: Victim::AllNodes };
         let took = |slot| if (20..100).contains(&slot) { SLOT * 5 } else { SLOT };
-        let waits: Vec<_> =
-            (0..140).map(|slot| Wait { due: SLOT * slot, took: took(slot) }).collect();
+        let waits: Vec<_> = (0..140)
+            .map(|slot| Wait { due: SLOT * slot, took: took(slot), position: Default::default() })
+            .collect();
         let mut timeline = vec![Counts { healthy: 1_000, ..Counts::default() }; 140];
         timeline[19].refused = 500;
         timeline[39].refused = 20;

@@ -70,7 +70,7 @@ fn marks(faults: &[Fault], writes: &Writes) -> Vec<Mark> {
         Mark { name, colour, at: fault.at, lasts: fault.lasts }
     });
     let bursts = writes.bursts.iter().map(|burst| {
-        let Wait { due: at, took: lasts } = burst.wait;
+        let Wait { due: at, took: lasts, .. } = burst.wait;
         Mark { name: "burst", colour: BURST, at, lasts }
     });
     faults.chain(bursts).collect()

@@ -19,6 +19,7 @@ impl Display for Table<'_> {
         self.writes(f)?;
         self.checks(f)?;
         self.sites(f)?;
+        self.0.phases.iter().try_for_each(|phases| phases.fmt(f))?;
         if let Some(incident) = &self.0.incident {
             writeln!(f, "  fault    {incident}")?;
         }

@@ -9,6 +9,7 @@ use anyhow::{Result, bail};
 use inforce_faults::Proxy;
 use serde::{Deserialize, Serialize};
 
+use super::Trace;
 use crate::bench::board::{Count, Latency, SHARDS, Shards, Tallies};
 use crate::bench::histogram::Histogram;
 use crate::bench::news::Cue;
@@ -35,6 +36,8 @@ pub(crate) struct Checks {
     pub sites: Vec<SiteChecks>,
     /// The longest that the proxies of a line have themselves held bytes up.
     pub lines_late: Duration,
+    /// With `--trace`, one for each machine.
+    pub traces: Vec<Trace>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -94,6 +97,7 @@ impl Checks {
             site.counts.add(more.counts);
             site.call.add(&more.call);
         }
+        self.traces.extend_from_slice(&other.traces);
         self.recovery = self.recovery.max(other.recovery);
         for (role, more) in &other.usage {
             let usage = self.usage.entry(*role).or_default();

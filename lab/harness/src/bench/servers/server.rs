@@ -60,7 +60,7 @@ impl Server {
         let (agent, cache) = if size.shape == Shape::Private {
             (None, leasing)
         } else {
-            let cache = format!("--cache={}", home.memory.join(&name).display());
+            let cache = format!("--cache={}", home.region(number).display());
             let own = ["agent".to_owned(), format!("--data={}", data.display()), cache.clone()];
             leasing.extend(ports.get(here).map(|port| format!("--http={}", port.address())));
             (
