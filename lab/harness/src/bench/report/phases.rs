@@ -19,6 +19,7 @@ use crate::bench::servers::{Shares, Trace};
 
 /// Each write that is followed costs a search for each server.
 const MOST_FOLLOWED: usize = 6_000;
+const FOR_A_MEDIAN: usize = 200;
 
 /// A failed server counts as healthy again this long after its fault.
 const RECOVERY: Duration = Duration::from_secs(2);
@@ -65,7 +66,7 @@ enum Tail {
     StalledMachine,
     /// The last server waited for its turn, its relay or a core.
     LateServer,
-    /// The reply was the longer part, soon after a server had failed.
+    /// The reply was the longer part, and twice as long as usual, soon after a server had failed.
     Failure,
     /// The reply was the longer part, and a healthy server did not show the write before it.
     HealthyServerWaitedOut,
@@ -83,7 +84,12 @@ struct Followed {
 
 impl Phases {
     pub(super) fn of(faults: &[Fault], writes: &Writes, traces: &[Trace]) -> Option<Self> {
-        let follow = |wait: &Wait| follow(wait, writes.began, faults, traces);
+        let few = writes.waits.iter().step_by(writes.waits.len().div_ceil(FOR_A_MEDIAN).max(1));
+        let few = few.filter_map(|wait| follow(wait, writes.began, Duration::ZERO, faults, traces));
+        let mut replies = Vec::from_iter(few.map(|it| it.reached[4].saturating_sub(it.reached[3])));
+        replies.sort_unstable();
+        let usual_reply = exact_quantile(&replies, 0.5);
+        let follow = |wait: &Wait| follow(wait, writes.began, usual_reply, faults, traces);
         let some = writes.waits.iter().step_by(writes.waits.len().div_ceil(MOST_FOLLOWED).max(1));
         let mut followed = Vec::from_iter(some.filter_map(follow));
         followed.sort_by_key(|it| it.reached[4]);
@@ -108,7 +114,13 @@ impl Phases {
 }
 
 /// `None` if the write was not watched from its start to its reply.
-fn follow(wait: &Wait, began: Duration, faults: &[Fault], traces: &[Trace]) -> Option<Followed> {
+fn follow(
+    wait: &Wait,
+    began: Duration,
+    usual_reply: Duration,
+    faults: &[Fault],
+    traces: &[Trace],
+) -> Option<Followed> {
     let due = began + wait.due;
     let struck = Vec::from_iter(faults.iter().filter(|it| it.at <= wait.due + wait.took));
     let unwell = struck.iter().filter(|it| wait.due < it.at + it.lasts + RECOVERY);
@@ -141,7 +153,9 @@ fn follow(wait: &Wait, began: Duration, faults: &[Fault], traces: &[Trace]) -> O
         let stalls = trace.stalls.iter().map(|&(from, to)| within_lag(to) - within_lag(from));
         let is_stalled = 2 * stalls.sum::<Duration>() > last - most;
         if is_stalled { Tail::StalledMachine } else { Tail::LateServer }
-    } else if struck.iter().any(|it| wait.due < it.at + LEASE) {
+    } else if wait.took.saturating_sub(last) > 2 * usual_reply
+        && struck.iter().any(|it| wait.due < it.at + LEASE)
+    {
         Tail::Failure
     } else if passed_over > 0 {
         Tail::HealthyServerWaitedOut
@@ -249,7 +263,7 @@ mod tests {
         let (steps, stalls) = (vec![steps(last_ms)], stalls.to_vec());
         let one = Trace { first_server: 10, steps, stalls, ..Trace::default() };
         let wait = Wait { due: ms(100), took: ms(took_ms), position: Position(7) };
-        follow(&wait, Duration::ZERO, faults, &[many, one]).unwrap()
+        follow(&wait, Duration::ZERO, ms(5), faults, &[many, one]).unwrap()
     }
 
     #[test]
@@ -267,5 +281,7 @@ mod tests {
         let failed =
             follow_with(900, 45, &[], &[Fault { at: ms(90), lasts: ms(900), harm, victim }]);
         assert_eq!((failed.tail, failed.passed_over), (Tail::Failure, 0));
+        let fault = Fault { at: ms(90), lasts: ms(900), harm, victim };
+        assert_eq!(follow_with(900, 15, &[], &[fault]).tail, Tail::Reports);
     }
 }
