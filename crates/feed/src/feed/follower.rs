@@ -1,4 +1,7 @@
 //! One relay's link for ranges: all of them, or only the small ones, which every node sends.
+//!
+//! A node's packets grow with its relays, and most of them would be copies that nobody needs. So among
+//! many relays, one that has another source is sent its small ranges joined, and several times less often.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -8,7 +11,7 @@ use inforce_link::{Identity, Link, LinkError};
 use inforce_protocol::{
     Allotment, FromFeeder, Head, Origin, Position, SMALL_RANGE_BYTES, ToFeeder, Version,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::Recent;
 use super::pieces::{send_in_pieces, within_timeout};
@@ -29,6 +32,8 @@ pub(crate) struct Follower<'a> {
     /// What it has been sent, once it follows.
     sent: Option<Position>,
     takes_all: bool,
+    /// Until then it is sent no further copy.
+    rests_until: Option<Instant>,
     /// While it is sent what is older than its request.
     download: Option<Download>,
 }
@@ -56,6 +61,7 @@ impl<'a> Follower<'a> {
             version: None,
             sent: None,
             takes_all: false,
+            rests_until: None,
             download: None,
         };
         match follower.run().await? {}
@@ -68,7 +74,11 @@ impl<'a> Follower<'a> {
         self.confirm().await?;
         loop {
             let is_following = self.sent.is_some();
+            let rests_until = self.rests_until.take().filter(|_| !has_more);
             let news = async {
+                if let Some(until) = rests_until {
+                    sleep_until(until.into()).await;
+                }
                 match (is_following, has_more) {
                     (false, _) => pending().await,
                     (true, false) => _ = recent.changed().await,
@@ -133,6 +143,10 @@ impl<'a> Follower<'a> {
                 self.sent = Some(next.upto);
                 self.confirm().await?;
                 self.send_range(next).await?;
+                if !self.takes_all {
+                    let spacing = self.server.granting.read(|grantor, _| grantor.spares_spacing());
+                    self.rests_until = (!spacing.is_zero()).then(|| Instant::now() + spacing);
+                }
             }
             Ok(Some(large)) => self.sent = Some(large.upto),
             Ok(None) => {}
