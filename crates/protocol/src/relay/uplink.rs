@@ -12,6 +12,9 @@ use crate::{LogPrefix, MAX_LEASE, Moment, NodeGrant, Position, RequestId};
 /// The requests that may be under way to one node.
 const WINDOW: usize = 16;
 
+/// An answer is late after three round trips and this. A packet that is lost and sent again takes less.
+const GRACE: Duration = Duration::from_millis(2);
+
 /// What one node's usable leases come to.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Cover {
@@ -37,6 +40,8 @@ pub(super) struct Uplink {
     pub(super) last: Option<RequestId>,
     /// The round of the last request on this link, and when that was sent.
     pub(super) asked: Option<(u64, Moment)>,
+    /// When it was last sent a request or a report.
+    pub(super) spoken_to_at: Moment,
     /// Until then it may hold a write back for the relay's report.
     pub(super) owed_until: Moment,
     pub(super) reported: Position,
@@ -68,7 +73,17 @@ impl Uplink {
     /// Whether it could be asked now. A request that fills the window may have been lost.
     pub(super) fn is_free(&self, now: Moment) -> bool {
         let has_rested = self.asked.is_none_or(|(_, at)| now >= at + RELAY_PROBES_EVERY);
-        self.is_connected && (self.unanswered.len() < WINDOW || has_rested)
+        let has_room = self.unanswered.len() < WINDOW || has_rested;
+        self.is_connected && has_room && now >= self.quiet_until()
+    }
+
+    /// A node that is late most likely has a queue, which the messages of all its relays would lengthen. So
+    /// after each message the relay says nothing for as long as the node was late by then. The gaps double,
+    /// and end with the answer.
+    pub(super) fn quiet_until(&self) -> Moment {
+        let late_at = self.late_at(self.distance.get() + GRACE);
+        let late_by = late_at.map_or(Duration::ZERO, |at| self.spoken_to_at.since(at));
+        self.spoken_to_at + late_by.min(RELAY_PROBES_EVERY)
     }
 
     /// Whether the link has brought no reply for so long that it could not bring a usable one.

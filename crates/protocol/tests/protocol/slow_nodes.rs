@@ -124,3 +124,21 @@ fn no_node_is_slow_when_most_are_overloaded_however_suddenly() {
         }
     }
 }
+
+#[test]
+fn a_relay_says_ever_less_to_a_node_that_is_late_and_loses_no_time_once_it_answers() {
+    let mut world = fleet(0);
+    let site = world.add_site(2, ms(2));
+    world.add_caches(20, &site);
+    world.run(ms(1_500));
+    let usual = world.keep_writing(ms(2), ms(300));
+    let relay = At::Relay(site[0]);
+    world.hold(move |from, to, _| (from, to) == (relay, At::Node(2)));
+    world.keep_writing(ms(2), ms(200));
+    let said = world.held.len();
+    assert!((3..=15).contains(&said), "{said} messages in 200 ms");
+    world.release();
+    world.run(ms(10));
+    world.freeze([At::Node(0)]);
+    assert!(world.keep_writing(ms(2), ms(100)) <= usual + ms(5));
+}

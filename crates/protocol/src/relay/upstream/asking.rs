@@ -105,6 +105,10 @@ impl Upstream {
         let Some((_, length)) = self.round_began else { return };
         let round = self.requests.round();
         for (&node, uplink) in self.nodes.iter_mut().filter(|(_, it)| it.is_connected) {
+            if now < uplink.quiet_until() {
+                self.next_tick = self.next_tick.min(uplink.quiet_until());
+                continue;
+            }
             let is_voter =
                 self.news.head.as_ref().is_some_and(|it| it.membership.roster.0.contains(&node));
             let is_due = uplink.asked.is_none_or(|(asked, at)| {
@@ -136,6 +140,7 @@ impl Upstream {
                 }
                 _ => continue,
             };
+            uplink.spoken_to_at = now;
             uplink.reported = applied.position;
             uplink.counted = counted;
             self.effects.push_back(Effect::Tell(node, message));
