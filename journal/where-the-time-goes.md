@@ -1,12 +1,70 @@
 # Where the time of a write goes
 
+**Finding.** With 50 sites, a write spends two thirds or more of its time before its first server has it, or after its last one has. The servers' machines are mostly idle. What is full is each node's network stack, with the packets of 100 relays. With 10,000 servers that fed itself, and the fleet stopped. [The nodes' packets](packets-of-a-node.md) has what we changed.
+
 ## The questions for separate machines
 
-One machine of 32 cores cannot hold the brief's fleet with its 60 million grants, nor 10,000 servers. Earlier runs on separate machines gave only the whole wait, and we guessed at its parts. We ask:
+One machine of 32 cores cannot hold the brief's fleet with its 60 million grants, nor 10,000 servers. Earlier runs on separate machines gave only the whole wait, and we guessed at its parts. We asked:
 
 1. At full size and with default settings, when have half of the servers a write, when nine in ten, and when the last? How long does the reply take after that?
 2. Are the machines computing, sending or waiting meanwhile?
 3. Why are the last ones last?
 4. What gives way first with 10,000 servers in 50 sites, at 500 and at 5,000 changes a second?
 
-80 machines of 8 cores were half idle with 10,000 servers that trust their clocks, and the default costs more. We take 100, so that each of 50 sites has two, with 5 for the nodes and 1 for the load.
+## The machines and the method
+
+There were 106 virtual machines of 8 cores and 32 GB (AMD EPYC): 5 for the nodes, 1 for the load, and 2 for each of 50 sites, each with one relay and a hundredth of the servers. No distance was added. Packets crossed tunnels in user space, with a round trip of 2 ms, and the tunnels used the machines' own cores. **The hosts withheld about a tenth of the usual machine's cores, and over half of the worst's**, one of which was a node's.
+
+The brief's size fits. The target's does not: 10,000 copies of 300 million facts take 38 TB, and we could have had 8 at most. So the runs of 10,000 servers have few grants.
+
+    inforce-lab bench load|servers storm --servers 1200 --grants 60000000 --seed 7 --sites 50 --seconds 16 --trace
+
+[`--trace`](../docs/benchmark.md#where-the-time-goes) reads every server's position twice a millisecond. The machines' clocks were compared to within 2.1 ms. The nodes' figures are from `/proc`, once a second. Each column is one run, with 500 changes and 2 million checks due each second, and a server failing every second.
+
+## The limit
+
+A write needs four round trips: from the client to the leader, from there to a majority, from a node to a relay, and from there to a server. At 2 ms each, and with a sync of under 1, that is **9 ms**. A server that falls silent must be waited out, and the shortest lease that a round trip and a turn allow is about 25 ms. That strikes more than 1 write in 100, so the limit at p99 is about **35 ms**. The bytes are no limit: 500 changes a second are about 20 kB for each server.
+
+## Before the new loop, at `58f6dfec`
+
+Times are in ms since the write was due. Each cell gives the median write, and then the median of the slowest 1%.
+
+| | the brief, default clock | 1,200 servers, `steady`, 200,000 grants | 10,000 servers, `steady`, 200,000 grants |
+| --- | --- | --- | --- |
+| the wait, p50/p99; the limit is 9/35 | 382/1,338 | 211/586 | 391/19,922 |
+| the first server has it | 211; 1,235 | 91; 626 | 116; 1,270 |
+| half of them | 219; 1,242 | 97; 630 | 123; 1,281 |
+| nine in ten | 230; 1,261 | 107; 637 | 135; 1,491 |
+| the last | 277; 1,303 | 142; 699 | 217; 1,660 |
+| the reply | 380; 1,409 | 211; 741 | 317; 4,357 |
+| the tail was mostly: the reports and vouches | 82% | 56% | 16% |
+| a stalled machine; a server that was late otherwise | 6%; 4% | 11%; 15% | 29%; 29% |
+| a failed server; a healthy one that was waited out | 6%; 3% | 17%; 0% | 26%; 0% |
+| the usual servers' machine: programs, kernel, disk, idle, withheld, % | 4, 12, 0, 73, 12 | 3, 7, 0, 81, 9 | 8, 15, 0, 63, 15 |
+| the machine that was most often last: how often; its cores withheld | 28%; 61% | 7%; 51% | 35%; 63% |
+| a node's own process, cores | 0.6 to 1.1 | 0.6 to 0.9 | 0.9 to 1.1 |
+| its machine's kernel and tunnel; withheld, cores | 0.9 to 2.3; 0.2 to 4.7 | 1.0 to 1.8; 2.6 to 4.6 | 0.8 to 2.1; 0.1 to 5.1 |
+| its machine waited for its disk, cores | 0.05 at most | 0.06 | 0.05 |
+| its packets a second, each way | not counted | 42,000 to 53,000 | not counted |
+| a check's call, p50/p99 | 67/159 | 0.001/0.013 | 0.001/0.024 |
+| due checks that were made | 15% | 100% | 100% |
+| healthy checks refused | 0 | 0 | **3.9 of 25 million** |
+
+No answer was stale or wrong. The phases of the last column cover only the writes that half of the servers showed while they were watched, which leaves out the longest.
+
+In the first column, four bursts of 20,000 took 817 to 1,359 ms. The median one reached its first server after 681, and its last after 737. Importing the 60 million grants took 393 s, during which the leader changed and one node fell behind. The fleet then needed about 210 s to load them.
+
+**Two more runs of 10,000 servers never finished their 12 s.** One had the default clock, and one had `steady` with 5,000 changes a second and a million grants. We ended them after 84 and 70 s. The nodes took 70,000 to 85,000 packets a second each way, or about 40,000 where the host withheld most, and sent 700 to 2,900 a second again. They could not open connections to each other. Caches moved between their two relays several times a second, refused for seconds at a time, and dialled the nodes.
+
+## What it says
+
+- **The machines mostly wait, and for the nodes.** Spreading a write from the first server to nine in ten takes only 16 to 19 ms at any size. Cheaper turns would gain little here.
+- **The nodes wait for their own network.** A node exchanged about 500 packets a second each way with each relay, whether the relay had 12 servers or 100. The log and the vouches queue behind those. With 40 relays, an earlier run's median was [53 ms](runs/release-0.2.md), though on other machines.
+- **The last server is often on a machine that its host starves.** Three machines of the 100 had the last server in 21 to 58% of the writes, and each had lost a quarter to two thirds of its cores. The last tenth of the servers costs 35 to 80 ms.
+- **A worker's own datagrams to the nodes must be rationed.** Two million checks a second would be over a million packets for each node, against the 80,000 that one took here.
+
+Real network cards take several times more packets than these tunnels. That moves the point of collapse, and does not remove it.
+
+## Our mistakes
+
+One run was lost because the last run's agents were still alive, and `init` rightly refused to discard their history. We did not count packets in the first two runs. In the first form of `--trace`, any reply within 500 ms of a failure counted as that failure's, which was 45% of all writes. It must now also be twice as slow as usual. The cluster took 290 core-hours.
