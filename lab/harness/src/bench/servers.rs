@@ -67,8 +67,10 @@ pub(crate) struct Home {
 }
 
 impl Home {
+    /// Each has a directory of its own, as on a real server. An agent watches that directory, so in
+    /// one for all, the kernel would tell every agent of each look by a worker that waits.
     fn region(&self, server: usize) -> PathBuf {
-        self.memory.join(format!("server-{}", server + 1))
+        self.memory.join(format!("server-{}/cache", server + 1))
     }
 
     fn process(
