@@ -33,7 +33,7 @@ const TICK: Duration = Duration::from_millis(2);
 
 /// Each node gathers for each lane, so together they can submit thousands of batches a second, and
 /// each append costs every node a sync and every cache a turn. So while one is on its way, the next
-/// is gathered until this long after it. Nothing is held up by an idle log, and a lock-out never is.
+/// is gathered until this long after it. An idle log holds nothing up.
 const SPACING: Duration = Duration::from_millis(2);
 
 /// How often it looks for what has waited too long, for its turn or to be in force.
@@ -236,7 +236,7 @@ impl Driver {
             self.release(position);
             let now = Instant::now();
             let mut next_look = appended_at + SPACING;
-            if next_look <= now || appending.is_empty() || self.scheduler.has_lock_out() {
+            if next_look <= now || appending.is_empty() || self.scheduler.is_pressing() {
                 let appends = self.next_appends();
                 appended_at = if appends.is_empty() { appended_at } else { now };
                 appending.extend(appends.into_iter().map(append));

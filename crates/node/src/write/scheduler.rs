@@ -203,9 +203,15 @@ impl<T> Scheduler<T> {
         self.lines.iter().all(|line| line.waiting.is_empty())
     }
 
-    /// Whether an entry of the most urgent lane waits.
-    pub(crate) fn has_lock_out(&self) -> bool {
+    /// Whether gathering more would hold up a lock-out, or leave the log idle beside plenty of work.
+    pub(crate) fn is_pressing(&self) -> bool {
+        let mut load = 0;
+        let mut waiting = self.lines.iter().flat_map(|line| line.waiting.iter());
         !self.lines[Lane::LockOut as usize].waiting.is_empty()
+            || waiting.any(|it| {
+                load += it.load;
+                load >= 2 * PIECE
+            })
     }
 
     /// Removes the entries that have waited too long, of those that `may_be_refused`.

@@ -283,6 +283,18 @@ fn lanes_go_by_urgency_and_callers_take_turns_by_their_work() {
 }
 
 #[test]
+fn a_lock_out_and_a_backlog_are_pressing_and_a_few_small_writes_are_not() {
+    let few = [(Lane::Revocation, 100, false), (Lane::Ordinary, 100, false)];
+    for (lane, count, is_pressing) in
+        [(Lane::LockOut, 1, true), (Lane::Revocation, 250, true)].into_iter().chain(few)
+    {
+        let mut scheduler = Scheduler::default();
+        (0..count).for_each(|_| scheduler.push(Instant::now(), &demand(lane, "ana", 1), ()));
+        assert_eq!(scheduler.is_pressing(), is_pressing, "{count} in {lane:?}");
+    }
+}
+
+#[test]
 fn a_stuck_log_takes_bounded_work_and_what_waits_for_it_is_turned_away() {
     let mut scheduler = Scheduler::default();
     let began = Instant::now();
