@@ -1,7 +1,8 @@
 //! Idempotency keys: a request that is sent again applies once.
 
 use futures_util::future::join_all;
-use inforce_api::{AGE_HEADER, LogQuery, ProblemKind, WriteRequest};
+use inforce_api::client::Client;
+use inforce_api::{AGE_HEADER, LogQuery, ProblemKind, WriteReply, WriteRequest};
 use inforce_archive::Batch;
 use inforce_ledger::KEPT_SECONDS;
 use inforce_log::{Body, WallClock};
@@ -62,6 +63,30 @@ async fn copies_that_race_on_every_node_get_one_position() {
     let refused = cluster.client.write(&other).await.unwrap_err();
     assert_eq!(refused.kind(), Some(ProblemKind::IdReused));
     assert_eq!(cluster.export().await, ["ana,read,ward/4"]);
+}
+
+/// Their records share messages to the leader, so one failure meets many of them.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_retries_outlasts_the_leader_and_undoes_no_later_revocation() {
+    let cluster = Cluster::start(1).await;
+    let grants = Vec::from_iter((0..500).map(|n| WriteRequest::new(vec![reader(n).grant()])));
+    let firsts = join_all(grants.iter().map(async |it| cluster.client.write(it).await.unwrap()));
+    let firsts = firsts.await;
+    cluster.write((0..500).map(|n| reader(n).revoke())).await;
+    let leader = cluster.leader().await.unwrap();
+    let others = cluster.nodes().iter().filter(|it| it.name != leader.name).map(|it| &it.url);
+    let through_followers = Client::new(others, cluster.token()).unwrap();
+    let retry = async |(nth, (grant, first)): (usize, (_, &WriteReply))| {
+        for round in 0..4 {
+            assert_eq!(through_followers.write(grant).await.unwrap().token, first.token);
+            if (nth, round) == (250, 1) {
+                leader.kill();
+            }
+        }
+    };
+    join_all(grants.iter().zip(&firsts).enumerate().map(retry)).await;
+    assert_eq!(cluster.export().await, [""; 0]);
+    assert_eq!(cluster.worker(0).check_waiting(&reader(250)).await, Deny);
 }
 
 #[tokio::test]
