@@ -1,7 +1,7 @@
 //! Finds what answers a request: the router, or the one route that is taken ahead of it.
 //!
 //! axum copies a route and its layers for each request, and boxes a future for each layer. For a node's
-//! single writes, which come by the ten thousand, that is a fifth of all their work in HTTP.
+//! single writes, which come by the ten thousand, that is over a tenth of their work in HTTP.
 
 use axum::Router;
 use axum::body::Body;
