@@ -43,7 +43,7 @@ Nodes run at a raised priority, and begin a round for whatever has arrived. The 
 | change | by itself |
 | --- | --- |
 | While an append is in the log, the leader gathers until 2 ms after it, unless a lock-out or two pieces of work wait. Three nodes with two busy lanes each could cause 3,000 appends a second. | At 1,200 writes a second, a run had 7,357, 7,624 and 7,070 syncs, against 9,127, 8,341 and 7,567. A crowded disk batches by itself, so an idle one should show more. |
-| A follower's reply to a bare commit leaves with its next reply, or after 25 ms. | STEADY |
+| A follower's reply to a bare commit leaves with its next reply, or after 25 ms. | For each lone write, the threads of Raft sent 7.9 messages against 9.6, heartbeats included, and polled 22 times against 23. The CPU time at 500 a second did not change. |
 | `POST /v1/changes` is taken ahead of axum's router, whose layers were about a tenth of HTTP's samples, without their allocations. A request has one extension where it had three. | Not measured by itself |
 | A revocation's former names replace their run in place, and its spellings are joined without `fmt`. Those were 7% and 4% of the machine's thread. | Not measured by itself |
 
@@ -68,7 +68,14 @@ A client that has no probes, and is connected to the dying node, still waits for
 | Keys are read from a record without parsing the rest into a tree. | Finding its keys, and the names that it has gained, took about 7% of applying it. |
 | The ids are cut into runs of up to 2,048, whose lengths are kept. | A page was found by walking past all earlier users. Among 3 million, it is now at most about 3,000 runs and 2,048 users. |
 
-SCIM
+These are `bench writes scim --users 60000`, in turn. The changes were not measured one by one, but only the first and the third bear on creating.
+
+| a second | 0.3 | new | target |
+| --- | --- | --- | --- |
+| users created | 5,541; 4,721; 4,578 | 6,281; 4,923; 5,431 | 3 times, **missed** |
+| deactivated | 2,275; 3,888; 3,860 | 8,004; 5,551; 6,061 | 3 times, **missed** |
+
+One node created 600,000 users at 6,300 a second, and listed them in 9.9 s. The first page took 12 ms and the last 18. Three million were not run.
 
 Creating a user still copies five paths, which is a third of applying it. The rest is as flat as a plain write. The judging of a request compares the directory before and after it, so it cannot be changed in place.
 A buffer in front of the indexes could be merged in place after each batch, but only while the nodes' copy for authentication was withdrawn. We estimated 15% for that, and did not build it.

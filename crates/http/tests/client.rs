@@ -131,22 +131,22 @@ async fn writes_that_were_given_up_before_they_were_read_cost_no_other_its_conne
     let (ours, mut theirs) = tokio::io::duplex(1 << 20);
     let (mut requests, connection) = h2::client::handshake(ours).await.unwrap();
     tokio::spawn(connection);
-    let mut send = async || {
+    let mut send = || {
         let head = axum::http::Request::post(format!("{url}/v1/changes"));
         let head = head.header("content-type", "application/json").body(()).unwrap();
         let (reply, mut body) = requests.send_request(head, false).unwrap();
         body.send_data(serde_json::to_vec(&request()).unwrap().into(), true).unwrap();
-        tokio::task::yield_now().await;
         reply
     };
-    let patient = send().await;
+    let patient = send();
     for _ in 0..50 {
-        drop(send().await);
+        let _given_up = send();
+        tokio::task::yield_now().await;
     }
     tokio::task::yield_now().await;
     tokio::spawn(async move { tokio::io::copy_bidirectional(&mut theirs, &mut { socket }).await });
     assert!(patient.await.unwrap().status().is_success());
-    assert!(send().await.await.unwrap().status().is_success());
+    assert!(send().await.unwrap().status().is_success());
 }
 
 /// The runtime's tasks take 10 s in all, and the probe is answered while most of them still wait.
