@@ -36,7 +36,7 @@ load *every* restarted node is behind, so each would fetch the whole state. The 
 overwriting: for a while the log is lower than it was. Appending to a log that is a prefix of the
 peer's never lowers it, provided that the term is raised first. We added this to the study's model
 and ran its sound cases again, 3M runs each, with no failure; with too many bad disks it still fails,
-as it must. Any other log is still copied and swapped in.
+as it must. Any other log is still copied and swapped in, [from the node's own snapshot if that will do](base-and-deltas.md#coming-back).
 
 With 5M grants (a snapshot of 79 MB) on loopback, at a load of about 100 on 32 cores, a restarted
 node was in Raft again after 0.64, 0.75 and 0.79 s, and a wiped one after 0.77, 0.88 and 0.89 s. So on

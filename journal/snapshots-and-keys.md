@@ -3,7 +3,7 @@
 **Decision.** Compaction spares the entries that a node which is catching up will need. A rush puts a snapshot off, and an import puts it off for longest.
 Each snapshot seals the latest idempotency keys into a sorted file, which later snapshots share.
 
-**Status: stands.** An import's long replay [has since been taken back](#a-short-replay-again). Nothing was run with 300 million facts.
+**Status: partly replaced.** Nothing puts a snapshot off any more, since each now [writes only what has changed](base-and-deltas.md). The rest stands.
 
 All figures are single runs on a shared machine of 32 cores, at a load of 60 to 160. Those of 0.1 are from an earlier study on 6 cores, with other names.
 
