@@ -68,11 +68,27 @@ Our first version refused in any case. A test of two histories then failed: a lo
 - The oracle's follower takes a snapshot every 5 entries, and starts from its layers every 13. All that a whole snapshot holds must then equal the state that never stopped, with both regions spelled out, and every later reply, delta and fuel must be the leader's.
   That found no fault in the layers, but one in the oracle: it named a new history by its position, which could lead back to an earlier history's name.
 - A lone node, which has no peer to copy from, is killed before each sync and removal of a snapshot in turn, and its files are cut back to their last syncs. That does not undo renames.
-- Layers are flipped, cut short and removed under a stopped node, and a base is flipped under a running one. That showed a need that whole snapshots did not have: a backup now has a bad base written anew, since no snapshot would otherwise replace it.
+- Layers are flipped, cut short and removed under a stopped node, and a base is flipped under a running one. Whole snapshots replaced a bad file by themselves. A backup now has a bad base written anew.
 
 ## Figures
 
-FIGURES
+`inforce-lab bench writes peak --grants 30000000 --servers 1 --length 50s`, once for each build. Three nodes, a server and the clients shared 4 cores of a machine with a load of 65 to 120, so only the bytes are to be trusted.
+The new build also has that day's parallel loading and its changes to the write path.
+
+| | 0.3 | now | ratio |
+| --- | --- | --- | --- |
+| written by a node at 5,000 changes a second | 19.4 MB/s | 2.7 MB/s | 0.14 |
+| written by a node for the import | 2.56 GB | 1.50 GB | 0.58 |
+| the longest wait: usually; as the leader is killed; as it returns | 0.44; 0.73; 1.45 s | 0.19; 0.62; 1.09 s | |
+| the killed leader serves again; a killed follower | 11; 2.9 s | 16; 4.6 s | |
+| checks without a lease, of about 570,000 | 0 | 20 | |
+
+**300 million facts were not run, nor was an hour.** What is written under load no longer depends on the state's size, but for a base. One of 3 GB after 256 deltas of 25 s adds 0.5 MB/s, so we expect about 3.2 MB/s against 60.
+An import costs 50 bytes a grant at this size, which would be 15 GB against 86. A fifth of that is the audit trail.
+
+**The starts were no quicker at this size.** In a run with 8 million grants, the killed leader opened its disk in 0.85 s, and had repaired it 0.13 s later. It then took 4.5 s to load and replay, on cores that the load had filled.
+So beside a small state the replay decides, of up to 125,000 entries and those that the node has missed. A snapshot every 50,000 would shorten that, for 2.5 times as many bases. We have not tried it.
+Other tests ran on the same cores during parts of the new build's run, and not of the old one's. We did not find out whether that explains its slower starts and its 20 checks without a lease.
 
 ## Limits
 
