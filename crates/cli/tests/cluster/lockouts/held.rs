@@ -6,6 +6,7 @@ use inforce_api::Timestamp;
 use reqwest::Method;
 use serde_json::json;
 
+use crate::backups::strike_off_unknown_servers;
 use crate::harness::Answer::{Allow, Deny};
 use crate::harness::{Cluster, reader, reply};
 
@@ -32,6 +33,7 @@ async fn no_release_passes_while_left_out_changes_have_undone_a_lockout_of_the_h
     let flags = format!("--replay --until {chosen} --left-out later.jsonl");
     cluster.restore_from(0, &flags).await.succeeded();
     cluster.wait_for_node(0).await.unwrap();
+    strike_off_unknown_servers(&cluster, &cluster.nodes()[0].url).await;
     cluster.run_all(&["revoke-all cy", "suspend di"]).await;
     set_active(false).await;
     let applied = cluster.inforce("apply later.jsonl --allow-unknown --lift-lockout").run().await;
