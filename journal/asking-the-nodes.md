@@ -3,11 +3,11 @@
 **Decision.** A check on a machine that trusts no clock may prove itself by one datagram to each of a majority of the nodes, under the rule Q6 below. The rule is sound without any lease or clock.
 But **a datagram loses a protection that a link gives today**, so a node must look for a revert before each reply, or the check must hear one node more.
 
-**Status: checked, and not built.** [The model](../lab/models/src/proofs.rs) has the rule, and `cargo test -p inforce-models proofs -- --nocapture` prints each counterexample.
+**Status: built**, with a third answer to a reverted node. [Its own entry](own-proofs.md) has that, and all that the model leaves out. [The model](../lab/models/src/proofs.rs) has the rule, and `cargo test -p inforce-models proofs -- --nocapture` prints each counterexample.
 
 ## The problem
 
-By default, most virtual machines trust no clock, and each of their checks makes a round trip: from the worker through its agent and a relay to the nodes, and back. That is 6 hops, and [its p99 is about 6 ms](baseline-0.3.md#checks-without-a-clock).
+By default, most virtual machines trust no clock, and each of their checks made a round trip: from the worker through its agent and a relay to the nodes, and back. That was 6 hops, and [its p99 was about 6 ms](baseline-0.3.md#checks-without-a-clock).
 A probe in which the worker sent the datagrams itself took 0.35 ms. The first statement of the rule had three sentences: "A node answers the datagram with an empty lease (N6). A check needs a majority's floors. This assumes nothing new."
 That leaves open which majority, of which roster, and against which position. And its last sentence was wrong.
 

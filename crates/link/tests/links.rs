@@ -144,7 +144,7 @@ async fn each_role_gets_only_its_own_purposes() {
     let roles: [(&str, &[Purpose]); 4] = [
         ("b.node.inforce", &[Raft, Operate, Vouch, Uplink, Follow, Audit, AuditUpload, Records]),
         ("r.north.relay.inforce", &[Uplink, Follow, Feed, Records]),
-        (CACHE, &[Lease, Feed, Share, Enrol, Records]),
+        (CACHE, &[Lease, Feed, Share, Enrol, Records, Pass]),
         ("ana.operator.inforce", &[Operate, AuditUpload, Records]),
     ];
     for (name, allowed) in roles {

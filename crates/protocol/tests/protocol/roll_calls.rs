@@ -68,6 +68,18 @@ fn so_does_one_that_starts_late() {
 }
 
 #[test]
+fn its_workers_may_not_ask_the_old_nodes_meanwhile() {
+    let mut world = with_a_cache(Settings::default(), Listed::Stranger);
+    assert!(world.caches[0].replica.provable().is_some());
+    world.freeze([CACHE]);
+    restore_onto_the_spare(&mut world);
+    world.run(ms(14_000));
+    world.release_member(CACHE);
+    world.run(ms(1_000));
+    assert!(world.caches[0].replica.provable().is_none());
+}
+
+#[test]
 fn so_does_one_that_is_starved_and_never_stalls_for_long() {
     let mut world = with_a_cache(Settings::default(), Listed::Stranger);
     restore_onto_the_spare(&mut world);

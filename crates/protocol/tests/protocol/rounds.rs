@@ -8,7 +8,7 @@ use inforce_protocol::{
 };
 
 use crate::races::{behind_one_relay, deliver_held};
-use crate::world::{At, HOP, Message, PROMPT, World, fixed, ms};
+use crate::world::{At, HOP, Message, PROMPT, World, fixed, ms, roster};
 
 const CACHE: At = At::Cache(0);
 
@@ -241,4 +241,17 @@ fn a_relay_waits_out_the_skew_between_hosts_too() {
         world.write();
         assert!(world.now >= world.caches[0].deadline + HOST_SKEW);
     }
+}
+
+#[test]
+fn workers_are_told_of_a_roster_before_they_can_see_its_state() {
+    let mut world = World::new(3);
+    world.add_cache(Settings::default(), &[]);
+    world.settle();
+    world.caches[0].apply_takes = ms(100);
+    let change = world.describe(|it| it.roster = roster([0, 1]));
+    world.run(ms(50));
+    let replica = &world.caches[0].replica;
+    assert!(replica.head().history.position() < change, "it is being applied");
+    assert_eq!(replica.provable().map(|it| it.history.position()), Some(change));
 }
