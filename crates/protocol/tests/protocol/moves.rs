@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use inforce_protocol::cache::Settings;
+use inforce_protocol::cache::{Effect, Settings};
 
 use crate::world::{At, World, fixed, ms};
 
@@ -145,4 +145,45 @@ fn a_site_whose_relays_all_freeze_turns_to_the_nodes_before_a_long_lease_has_end
             assert!(lapse <= most, "{lapse:?}");
         }
     }
+}
+
+#[test]
+fn no_cache_returns_to_a_relay_for_as_long_as_that_keeps_stalling() {
+    let mut world = fleet_of(Settings::default());
+    let flaky = world.home(0);
+    for spell in 0..200 {
+        world.freeze([At::Relay(flaky)]);
+        world.run(ms(90));
+        world.release();
+        world.run(ms(80));
+        assert!((0..4).all(|cache| world.home(cache) != flaky), "after {spell} stalls");
+    }
+    world.run(ms(80_000));
+    assert_eq!(world.home(0), flaky);
+}
+
+#[test]
+fn a_cache_is_in_haste_for_2_s_after_a_stall_of_its_own_and_not_after_its_relays() {
+    let mut world = fleet_of(Settings::default());
+    for (stalled, is_hasty) in [(At::Relay(world.home(0)), false), (At::Cache(0), true)] {
+        world.freeze([stalled]);
+        world.run(ms(50));
+        world.release();
+        world.run(ms(1_900));
+        assert_eq!(world.caches[0].replica.is_hasty(world.now), is_hasty);
+        world.run(ms(200));
+        assert!(!world.caches[0].replica.is_hasty(world.now));
+    }
+}
+
+#[test]
+fn a_cache_without_links_dials_10_times_a_second_until_its_grace_period_ends() {
+    let mut world = fleet_of(Settings::default());
+    let replica = &mut world.caches[0].replica;
+    world.relays.iter().for_each(|relay| replica.disconnected(world.now, relay.id));
+    let dials = (0..3_000).filter(|&elapsed| {
+        replica.tick(world.now + ms(elapsed));
+        Vec::from_iter(std::iter::from_fn(|| replica.next_effect())).contains(&Effect::DialAtOnce)
+    });
+    assert_eq!(Vec::from_iter(dials), Vec::from_iter((0..=1_000).step_by(100)));
 }
