@@ -155,7 +155,8 @@ struct Keeper {
 
 impl Keeper {
     async fn run(self, dialer: Dialer, from: Upstream) {
-        let (mut failed_dials, mut useless_passes) = (0, 0);
+        let mut failed_dials = 0;
+        let mut useless_passes = 0;
         loop {
             let pause = match fetch(&dialer, &from).await {
                 Ok(held) => {
@@ -193,7 +194,9 @@ impl Keeper {
         next_fetch: Instant,
     ) -> bool {
         let mut latest = [Duration::MAX; 4];
-        let (mut has_answered, mut silences, mut unchanged) = (false, 0, 0);
+        let mut has_answered = false;
+        let mut silences = 0;
+        let mut unchanged = 0;
         while silences < SILENCES || Instant::now() < next_fetch {
             let sent = Instant::now();
             if let Ok(Ok(reply)) = timeout(PROBE_TIMEOUT, probe(socket, pass)).await {
@@ -204,7 +207,8 @@ impl Keeper {
                 let thinning = reply.thinning;
                 self.entry.send_if_modified(|it| replace(&mut it.thinning, thinning) != thinning);
                 self.note(Reach::Answers { round_trip, is_steady });
-                (has_answered, silences) = (true, 0);
+                has_answered = true;
+                silences = 0;
             } else {
                 silences += 1;
                 if silences == 1 {

@@ -201,7 +201,8 @@ impl From<Began> for [u64; 4] {
 
 impl From<[u64; 4]> for Began {
     fn from([region, at, other, round]: [u64; 4]) -> Self {
-        let (at, other) = (Moment(at), Moment(other));
+        let at = Moment(at);
+        let other = Moment(other);
         let (at_the_latest, since) =
             if round & NEEDS_PROOF == 0 { (other, at) } else { (UNKNOWN, other) };
         Self { region, at, at_the_latest, since, round: round & !NEEDS_PROOF }

@@ -46,7 +46,8 @@ struct Passes {
 
 impl Responder {
     pub(crate) fn new() -> io::Result<Self> {
-        let (basis, passes) = Default::default();
+        let basis = ArcSwapOption::empty();
+        let passes = RwLock::default();
         Ok(Self {
             basis,
             passes,
@@ -107,7 +108,8 @@ impl Relay {
             }
         };
         for _ in 0..(cores() / CORES_A_THREAD).clamp(1, MOST_THREADS) {
-            let (relay, socket) = (Arc::clone(self), Arc::clone(&socket));
+            let relay = Arc::clone(self);
+            let socket = Arc::clone(&socket);
             thread::Builder::new().name("proofs".into()).spawn(move || relay.respond(&socket))?;
         }
         Ok(())

@@ -178,7 +178,8 @@ async fn a_node_answers_no_stranger_and_no_revoked_server() {
 #[tokio::test]
 async fn a_start_ends_a_nodes_passes_and_workers_follow_the_roster_and_the_revocations() {
     let cluster = start(|config| config.spare_nodes = 1).await;
-    let (cache, nodes) = (handle(&cluster, 3).await, cluster.nodes());
+    let cache = handle(&cluster, 3).await;
+    let nodes = cluster.nodes();
     let asker = Asker::of(&cluster, &nodes[0].address).await;
     let has = |pass| cache.contacts().list.iter().any(|it| it.pass == pass);
     assert!(has(asker.pass), "a certificate has one pass");

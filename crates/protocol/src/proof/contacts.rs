@@ -1,6 +1,6 @@
 //! Whom a cache's workers ask, and when the replies amount to a proof (Q6b, Q6d).
 
-use std::net::SocketAddr;
+use core::net::SocketAddr;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;

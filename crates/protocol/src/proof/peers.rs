@@ -71,7 +71,8 @@ mod tests {
             let statement = peers.complete(now, name("a"), &roster("abc"), alone);
             (statement.floor.position.0, statement.weight)
         };
-        let (asked, mut peers) = (Moment(1), PeerFloors::default());
+        let asked = Moment(1);
+        let mut peers = PeerFloors::default();
         peers.hear(name("d"), asked, Origin(1), mark(7));
         peers.hear(name("c"), asked, Origin(2), mark(8));
         assert_eq!(stated(&peers, asked), (5, Weight::Doubted), "no voter of its history");

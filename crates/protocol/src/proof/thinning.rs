@@ -72,8 +72,8 @@ impl Demand {
     /// For a machine with so many `cores`.
     pub fn new(cores: usize) -> Self {
         let rate = (cores as u64 * RATE_A_CORE).clamp(LEAST_RATE, MOST_RATE);
-        let (since, checks, thinning, in_use_until) = Default::default();
-        Self { rate, since, checks, thinning, in_use_until }
+        let in_use_until = Default::default();
+        Self { rate, since: 0.into(), checks: 0.into(), thinning: 0.into(), in_use_until }
     }
 
     /// Counts a request that was `picked` by that thinning, and returns the one for its reply.
@@ -110,16 +110,18 @@ mod tests {
     /// The rate of requests in each window, while the processes make so many checks a second. Each
     /// hears of the thinning from its own replies, and from its agent once a second.
     fn requests_a_second(demands: &[u32]) -> Vec<u32> {
-        let (demand, mut known) = (Demand::new(8), vec![Thinning::NONE; PROCESSES]);
+        let demand = Demand::new(8);
+        let mut known = vec![Thinning::NONE; PROCESSES];
         let mut turns = (0..PROCESSES).cycle();
         let run = |(rate, window): (&u32, u32)| {
-            let (start, checks) = (Moment::ZERO + WINDOW * window, rate / WINDOWS_A_SECOND);
+            let start = Moment::ZERO + WINDOW * window;
+            let checks = rate / WINDOWS_A_SECOND;
             let told = known.iter_mut().skip((window % WINDOWS_A_SECOND) as usize);
             let thinning = demand.count(start, Thinning::NONE);
             told.step_by(WINDOWS_A_SECOND as usize).for_each(|it| *it = thinning);
             let asks = |nth: &u32| {
-                let (now, known) =
-                    (start + WINDOW * *nth / checks, &mut known[turns.next().unwrap()]);
+                let now = start + WINDOW * *nth / checks;
+                let known = &mut known[turns.next().unwrap()];
                 known.admits(now).then(|| *known = demand.count(now, *known)).is_some()
             };
             (0..checks).filter(asks).count() as u32 * WINDOWS_A_SECOND

@@ -170,7 +170,9 @@ impl Upstream {
         let News { head, backing, barrier, .. } = &self.news;
         let history = &head.as_ref().filter(|_| !backing.is_partial)?.history;
         let floor = history.mark_from(self.reported.max(*barrier).max(backing.timed_floor));
-        let (origin, clock, until) = (history.origin(), backing.clock, backing.until);
+        let origin = history.origin();
+        let clock = backing.clock;
+        let until = backing.until;
         (until != Moment::ZERO).then_some(Basis { origin, floor, clock, until })
     }
 

@@ -1,3 +1,5 @@
+//! Which replies make a proof, and who is asked first.
+
 use super::*;
 use crate::Mark;
 use crate::proof::Reading;
