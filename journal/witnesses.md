@@ -40,6 +40,7 @@ It also left a silent witness trusted. One that was reverted hours later, to a s
 
 At first a cache took a new name whenever it had lost its witnesses, up to once a second. Under QEMU, on one emulated core of a crowded machine, a guest then refused checks for over a minute. Its handshakes stalled it, and each new name cut off those of the last.
 Now a name is kept until it has had leases for 0.5 s, and twice as long after each loss that follows within 5 s, up to a minute. Meanwhile checks ask the nodes, which needs no new name.
+`verify` then found a server that was still without its witnesses 11 s after it had stopped flapping. So the wait passes 4 s only while names fail before any witness has counted under them.
 
 ## Where the operator's word is kept
 

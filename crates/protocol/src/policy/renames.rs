@@ -13,6 +13,9 @@ const KEPT_FOR: Backoff = Backoff::new(Duration::from_millis(500), Duration::fro
 /// A name that has lasted this much longer shows that the trouble has passed.
 const CALM: Duration = Duration::from_secs(5);
 
+/// A name under which witnesses have proved checks was affordable, so the next waits for 4 s at most.
+const MOST_AFTER_SUCCESS: u32 = 4;
+
 /// One cache's recent changes of name.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Renames {
@@ -23,9 +26,12 @@ pub(crate) struct Renames {
 }
 
 impl Renames {
-    /// The cache has a lease.
-    pub(crate) fn note_lease(&mut self, now: Moment) {
+    /// The cache has a lease, and perhaps its witnesses too.
+    pub(crate) fn note_lease(&mut self, now: Moment, has_witnesses: bool) {
         self.served_since.get_or_insert(now);
+        if has_witnesses {
+            self.in_a_row = self.in_a_row.min(MOST_AFTER_SUCCESS);
+        }
     }
 
     /// The first is due at once, since every start needs one.

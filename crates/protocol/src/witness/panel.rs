@@ -98,7 +98,7 @@ impl Panel {
     }
 
     /// Whether checks can be proved, given a lease.
-    fn is_seated(&self) -> bool {
+    pub(crate) fn is_seated(&self) -> bool {
         are_two_machines(self.trusted().map(|it| it.last))
     }
 

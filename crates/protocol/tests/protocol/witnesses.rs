@@ -259,6 +259,23 @@ fn a_server_that_keeps_losing_its_witnesses_keeps_its_leases_and_takes_few_new_n
     );
 }
 
+#[test]
+fn a_server_that_flaps_with_good_spells_is_back_with_its_witnesses_within_5_s_each_time() {
+    let mut site = Site::new([1, 2, 3], ms(85), Settings::default());
+    for _ in 0..10 {
+        site.leap(&ALL, STEP);
+        let lost = site.world.now;
+        while !site.is_proved(&ALL) {
+            site.round(&ALL);
+            if site.world.caches[0].replica.is_new_name_due(site.world.now) {
+                site.rename_if_lost();
+            }
+            assert!(site.world.now < lost + ms(5_000));
+        }
+        site.rounds(ms(200), &ALL);
+    }
+}
+
 /// The replies are from the run that was undone, and would lead the cache across the gap.
 #[test]
 fn replies_to_earlier_rounds_and_second_replies_carry_no_cache_across_a_revert() {
