@@ -36,7 +36,6 @@ impl Api {
             | Phase::TooFewWitnesses(nodes) => (NodeState::Repairing, nodes.into_iter().collect()),
             _ => (NodeState::Repairing, Vec::new()),
         };
-        let hears = |node: &NodeName| self.state_of(node) != NodeState::Unreachable;
         let grants = |node: &NodeName| self.leases.service_of(node).is_some_and(|it| it.granting);
         let listed: Vec<_> = caches.iter().map(Listed::status).collect();
         let leased = listed.iter().filter(|it| it.lease_left_ms > 0);
@@ -45,7 +44,7 @@ impl Api {
             node: self.node.name(),
             state,
             waiting_for,
-            reaches_majority: membership.roster.reached_by_majority(hears),
+            reaches_majority: membership.roster.reached_by_majority(|node| self.hears(node)),
             outage: self
                 .retired()
                 .or((rights.founding_kind == FoundingKind::Rehearsal).then(rehearsal))
@@ -94,6 +93,10 @@ impl Api {
                 inforce_api::time(self.peers.wall_clock.unix_ms()),
             ),
         }
+    }
+
+    fn hears(&self, node: &NodeName) -> bool {
+        self.state_of(node) != NodeState::Unreachable
     }
 
     fn relay_statuses(&self) -> Vec<inforce_api::RelayStatus> {
