@@ -53,11 +53,16 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Choosing a feeder](choosing-a-feeder.md) | Each node says whether it is slower than its peers, and caches avoid one that is. | partly replaced by [the lease tree](lease-tree.md) |
 | [Waiting and neighbours](waiting-and-neighbours.md) | A check waits briefly for a lapsed lease, and can ask another server. | stands |
 | [Paused servers](paused-servers.md) | A guest also reads its host's clock, or else each check waits for a round trip. | stands |
-| [A worker that asks the nodes for itself](asking-the-nodes.md) | A model says what a check's own proof must be, and that a node must rule out a revert before it replies. | checked, and not built |
+| [A worker that asks the nodes for itself](asking-the-nodes.md) | A model says what a check's own proof must be, and that a node must rule out a revert before it replies. | built, in [a worker's own proof](own-proofs.md) |
+| [A worker's own proof](own-proofs.md) | One datagram goes to each of a majority. Peers' floors guard against a reverted node, and a share of the checks against a flood. | stands |
+| [Witnesses](witnesses.md) | A distant site without clocks asks two of its relays for the time, on the operator's word in their certificates. | stands |
 | [Shared or private caches](shared-or-private.md) | One cache for each server is the default. | stands |
 | [Sharing snapshots](sharing-snapshots.md) | Servers that load together pass the snapshot down a tree. | stands |
 | [The cost of a turn](cost-of-a-turn.md) | One thread takes a cache's whole turn, in three system calls. | stands |
-| [A common beat](the-beat.md) | All relays keep one beat, as quick as the measured queueing allows, and their threads are staggered within it. | stands |
+| [A common beat](the-beat.md) | All relays keep one beat, as quick as the measured queueing allows, and their threads are staggered within it. | partly replaced by [the relay's pace](the-relay-sets-the-pace.md) |
+| [The relay sets the pace](the-relay-sets-the-pace.md) | A relay times its own turns, and gives every cache the slack that the median server needs. | stands |
+| [The pace of a cache](the-pace-of-a-cache.md) | A cache asks before it moves, and a large site spares slow nodes. | stands |
+| [The packets of a node](packets-of-a-node.md) | Among many relays a node sends fewer copies, and relays say ever less to one that is late. | stands |
 | [Turns as datagrams](datagrams.md) | Turns by UDP shortened no wait between machines, so all go through TLS. | removed |
 | [Restarting an agent](restarting-an-agent.md) | A stopped agent's checks wait for its successor. | stands |
 | [Verifying the tree](verifying-the-tree.md) | The checker judges servers' and relays' leases apart, and long lines report their own lateness. | stands |
@@ -71,7 +76,11 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Disk repair](disk-repair.md) | Every start repairs the disk from the other nodes before Raft runs. | stands |
 | [Starting without an operator](unattended-recovery.md) | A node can finish its repair while another node is absent. | stands |
 | [Starting after a power cut](starting.md) | A node grants no lease until its state is loaded, so the loading was made quicker. | stands |
-| [Snapshots and idempotency keys](snapshots-and-keys.md) | A rush puts snapshots off, a node that is catching up keeps its entries, and old keys live in files. | stands |
+| [Snapshots and idempotency keys](snapshots-and-keys.md) | A node that is catching up keeps its entries, and old keys live in files. | partly replaced by [a base and deltas](base-and-deltas.md) |
+| [A base and deltas](base-and-deltas.md) | A node's snapshot writes only what has changed, and a killed leader keeps its state. | stands |
+| [A checkpoint's deltas](checkpoint-deltas.md) | A server appends its ranges to a base that release 0.3 can read. | stands |
+| [Loading on all cores](loading-on-all-cores.md) | Snapshots and their deltas load on up to 16 threads. | stands |
+| [Importing](importing.md) | Tuples go several batches at a time, and the default ceiling holds 300 million grants. | stands |
 | [Reads leave the log](reads.md) | A question uses a read index, and a long list keeps its candidates from page to page. | stands |
 | [The archive](archive.md) | Committed entries are copied off the nodes, and a restore keeps servers refusing until they are released. | stands |
 | [Founding records](founding-records.md) | A cache answers only from the one history that no record replaces, and replaced nodes retire. | stands |
@@ -93,6 +102,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Walks with no bound](unbounded-walks.md) | A check of grants follows any number of groups, roles and parents. | stands |
 | [One scheduler for writes](scheduling-writes.md) | The leader has four lanes, whose windows follow the delay, and an entry gets the fuel that it is charged for. | stands |
 | [Cheaper single writes](cheap-writes.md) | Waiting requests share messages and syncs, and each keeps an entry of its own. | stands |
+| [Bursts, retries and a provider's writes](bursts-and-retries.md) | Retries share their records, the leader spaces its appends, and SCIM shares a read index. | stands |
+| [Judging a removed link once](links-judged-once.md) | A receipt asks about those who could still have access. | stands |
 | [What a write costs](cost-of-a-write.md) | One thread syncs the log, a lane has one batch on its way, and plain receipts need no search. | stands |
 | [Bounded entries](bounded-entries.md) | What one request may cost is bounded, and a fuzzer holds every entry to that budget. | stands |
 | [Large removals](large-removals.md) | A removal of any size ends at one position, and is swept later. | stands |
@@ -168,6 +179,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Bindings](bindings.md) | Five languages check through one Rust reader, and write with their own HTTP clients. | stands |
 | [Results that are safe in an `if`](sdk-results.md) | A result that could be true for a denial is made right, or an error. | stands |
 | [SDKs without a clock](sdks-without-a-clock.md) | One thread waits for the round trips of a whole event loop. | stands |
+| [One proof for a request, in the SDKs](request-handles.md) | Each language has a handle whose checks share a proof. | stands |
+| [Naming the servers that have an old SDK](old-sdks.md) | New SDKs open the region by a second name, and the agent watches for the first. | stands |
 | [The fake](the-fake.md) | The fake for unit tests is the real ledger and the real reader, in one process. | stands |
 | [Packages](packages.md) | The program is one static binary, and the tests install nothing. | stands |
 | [Operating](operating.md) | Tests run the deployment files and the runbook against the real program. | stands |
@@ -221,6 +234,8 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Release 0.2 on separate machines](runs/release-0.2.md) | 60 million grants, 10,000 servers, faults and the default clock |
 | [Release 0.2 on one machine](runs/release-0.2-one-machine.md) | each benchmark in turns with 0.1 |
 | [Figures of earlier builds](runs/earlier-figures.md) | what the performance page said before 0.2 |
+| [Where the time of a write goes](where-the-time-goes.md) | each phase of a write on 106 machines, beside the limit |
+| [The new loop, proofs and storage against 0.3](runs/new-loop-and-storage.md) | alternating runs on an idle machine, and a collapse that the benchmark caused |
 | [Release 0.3 against the next targets](baseline-0.3.md) | checks without a clock, waits under stalls and overload, writes and storage |
 | [The upgrade from 0.1](runs/upgrade-from-0.1.md) | both real binaries under systemd, the mistakes, and 0.1's documents against 0.2 |
 | [A first reading](runs/first-reading.md) | the packages, the example and a cluster with two sites, from the manual alone |

@@ -518,7 +518,7 @@ A promise about time or recovery was broken.
 | [After a mass expiry, a change to a model gets a 503 until the sweep is over](mass_expiry_delays_models.md) | no bug |
 | [A forced `init` that began as its nodes came up did not listen, and servers refused until a release](founding_does_not_listen.md) | mended |
 | [`status` and `doctor` call a healthy relay lagging](busy_relay_is_called_lagging.md) | mended |
-| [A distant site refuses checks when all its relays fall silent](distant_site_refuses_without_relays.md) | **open** |
+| [A distant site refuses checks when all its relays fall silent](distant_site_refuses_without_relays.md) | mended |
 | [A held script's job was killed without SIGTERM](held_job_gets_no_sigterm.md) | mended |
 | [One application's holds can cost the others on its server](holds_crowd_a_server.md) | mended |
 | [A command said that no node had answered, although one had refused it](last-attempt-hides-the-refusal.md) | mended |

@@ -1,0 +1,56 @@
+# The new loop, proofs and storage against 0.3
+
+Each table is of 3 alternating pairs with `b8d87f4a`, on a virtual machine of 32 cores (AMD EPYC) that ran nothing else. Every run is given, in order. Times are in ms, and no answer was stale or wrong.
+
+## Waits with 1,200 agents
+
+    inforce-lab bench storm cores-taken burst-singles --servers 1200 --grants 500000 --seconds 6
+
+Both builds were without LTO, and the clocks were `steady`. The new one is `b15cc391`, but for a few commits that were rebased under it. No healthy server refused.
+
+| | 0.3 | new | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| a storm's p99 | 136, 162, 126 | 65, 60, 59 | 0.44 | 0.6 |
+| its median | 30, 37, 34 | 38, 37, 37 | 1.10 | |
+| cores of nodes and agents | 15.6, 14.0, 14.7 | 12.2, 12.2, 11.7 | 0.83 | 0.75 |
+| a check's p99 from when it was due | 12.1, 3.2, 3.3 | 1.4, 1.1, 0.8 | 0.34 | |
+| p99 while half of the cores are gone | 354, 800, 396 | 304, 502, 352 | 0.89 | 1 |
+| 20,000 single revocations | 2,002, 1,824, 1,735 | 2,350, 1,780, 1,529 | 0.98 | 0.4 |
+| a check's p99 from due, during those | 29, 24, 26 | 38, 71, 26 | 1.4 | 0.25 |
+
+With LTO, 0.3's storms had a p99 of 51 to 132 in other runs of the same day, so the first ratio is uncertain. Its tail varies far more than the new one's.
+
+## Stalls
+
+    inforce-lab bench steady --stalls hosts|relays --servers 128 --workers 4 --tick 50ms --checks 10240 --sites 4 --relays 4 --grants 50000 --seconds 5
+
+The new build is `a4675903`, with the first two changes to [a node's packets](../packets-of-a-node.md). No healthy server refused.
+
+| | 0.3 | new | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| hosts stall: a write's p99 | 165, 182, 138 | 70, 67, 100 | 0.42 | 0.5 |
+| a call's p99 on the good hosts | 0.25, 0.23, 0.26 | 0.19, 0.20, 0.22 | | 1 ms |
+| the same on the bad hosts | 0.56, 0.59, 0.51 | 3.0, 2.9, 3.2 | | |
+| checks that waited, % | 0.6, 0.5, 0.5 | 7.7, 8.1, 6.1 | | |
+| relays stall: a write's p99 | 114, 169, 128 | 45, 48, 50 | 0.37 | 0.4 |
+
+## Checks without a clock, and single writes
+
+The new build is `f05adb4f`, which has workers' own proofs, but neither their bound nor the new loop. The host withheld much of the first pair's time.
+
+| | 0.3 | new | target |
+| --- | --- | --- | --- |
+| 50 servers in a storm: a call's p99 | 12.1, 6.6, 5.2 | 10.5, 0.92, 0.79 | 1 |
+| all members' CPU time for a check, µs | 207, 268, 268 | 277, 274, 266 | a third |
+| 250 servers, 10 checks to a request: p99 | 50, 10, 16 | 3.0, 1.25, 1.11 | 1 |
+| a lone write | 4.0, 2.7, 2.8 | 3.8, 3.0, 3.4 | 0.55 times |
+| the nodes' cores at 500 writes a second | 1.9, 1.5, 1.7 | 1.9, 1.7, 1.8 | half |
+| single writes a second, thousands | 61, 59, 70 | 57, 63, 59 | twice |
+
+The commands are those of [the baseline](../baseline-0.3.md), with scenarios of 4 to 6 s.
+
+## A collapse that the benchmark caused
+
+The first runs of `f05adb4f` and `a4675903` with 1,200 agents were far worse than 0.3. In 8 of the latter's 9 scenarios, p99 was 2.1 to 2.6 s and healthy servers refused. We suspected the new leases, the spacing of appends and the proofs. But the workers took 10 to 13 cores against 6, and 1.5 more even in a calm storm.
+
+An agent had begun to [watch its region's directory](../old-sdks.md), and the benchmark kept all 1,200 regions in one. A worker that waits opens its region to see whether the agent lives, so each such look made about 1,000 events. Real servers have a directory each. Once the benchmark's had too, the collapse was gone. We did not profile it, and a few changes to the policy came in between, so the cause is inferred.
