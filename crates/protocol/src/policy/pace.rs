@@ -196,7 +196,8 @@ impl Pace {
     /// The cache on a link has begun a subscription, has ended one, or both.
     pub(crate) fn resubscribe(&mut self, follower: &mut Follower, had_one: bool, has_one: bool) {
         self.pacer.followers = self.pacer.followers + u32::from(has_one) - u32::from(had_one);
-        (follower.fed, follower.unreported) = Default::default();
+        follower.fed = None;
+        follower.unreported = Awaited::default();
         if self.pacer.followers == 0 {
             self.longest = Recent::default();
         }

@@ -141,7 +141,8 @@ impl Load {
         let bursts = scenario.burst().map(|burst| self.draft_bursts(burst, picker));
         self.send(Draft::new(&self.data, Vec::new()))?;
         thread::sleep(JUDGING);
-        let (begin, began) = (Instant::now() + WARM_UP, clock::now().since(Moment::ZERO) + WARM_UP);
+        let begin = Instant::now() + WARM_UP;
+        let began = clock::now().since(Moment::ZERO) + WARM_UP;
         thread::scope(|scope| {
             let waits = scope.spawn(|| self.singles(scenario, picker, begin));
             let end = begin + scenario.length(&self.size);
@@ -220,10 +221,12 @@ impl Load {
         let due = Instant::now();
         let shared_out = self.colleagues.iter().cycle().zip(drafts);
         let sent: Vec<_> = shared_out.map(|(admin, draft)| self.dispatch(admin, draft)).collect();
-        let (mut last, mut highest) = (due, Position::ZERO);
+        let mut last = due;
+        let mut highest = Position::ZERO;
         for request in sent {
             let Acknowledged { at, position } = self.runtime.block_on(request)??;
-            (last, highest) = (last.max(at), highest.max(position));
+            last = last.max(at);
+            highest = highest.max(position);
         }
         self.cue(Cue::BurstEnds)?;
         Ok(Wait { due: due - begin, took: last - due, position: highest })

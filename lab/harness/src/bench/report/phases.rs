@@ -260,7 +260,8 @@ mod tests {
         let steps = |at: u64| vec![(0, Position(6)), (1_000 * (100 + at), Position(8))];
         let began = ms(1);
         let many = Trace { began, steps: (1..=10).map(steps).collect(), ..Trace::default() };
-        let (steps, stalls) = (vec![steps(last_ms)], stalls.to_vec());
+        let steps = vec![steps(last_ms)];
+        let stalls = stalls.to_vec();
         let one = Trace { first_server: 10, steps, stalls, ..Trace::default() };
         let wait = Wait { due: ms(100), took: ms(took_ms), position: Position(7) };
         follow(&wait, Duration::ZERO, ms(5), faults, &[many, one]).unwrap()
@@ -277,7 +278,8 @@ mod tests {
 
         let waited_out = follow_with(900, 45, &[], &[]);
         assert_eq!((waited_out.tail, waited_out.passed_over), (Tail::HealthyServerWaitedOut, 1));
-        let (harm, victim) = (FaultKind::Freeze, Victim::Server(10));
+        let harm = FaultKind::Freeze;
+        let victim = Victim::Server(10);
         let failed =
             follow_with(900, 45, &[], &[Fault { at: ms(90), lasts: ms(900), harm, victim }]);
         assert_eq!((failed.tail, failed.passed_over), (Tail::Failure, 0));
