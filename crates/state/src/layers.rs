@@ -1,6 +1,6 @@
 //! A node's snapshot as a base and the deltas since, so that each writes only what has changed (D12).
 //!
-//! A [layer](layer) is a file that never changes, and an attachment of the snapshot. The first is the
+//! A [layer] is a file that never changes, and an attachment of the snapshot. The first is the
 //! *base*, which has the whole state. Each snapshot adds a *delta*, and its own file only lists the
 //! layers. So the log's one rename still decides which state a disk holds, and the layers travel to
 //! other nodes and into backups as any attachment does. Once the deltas weigh half as much as the base,

@@ -1,5 +1,5 @@
 //! A proxy that delays, cuts and resets, for network faults without root. It carries TCP here, and
-//! [datagrams](crate::datagrams) on the UDP port of the same number.
+//! [datagrams] on the UDP port of the same number.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
