@@ -247,6 +247,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Holds and the guard, for 0.4](runs/holds-and-guard-0.4.md) | what an independent tester tried, found and mended |
 | [Undos and revocations, for 0.4](runs/undo-and-credentials-0.4.md) | the same, with twin clusters |
 | [Verdicts, lists and filters, for 0.4](runs/verdicts-and-lists-0.4.md) | the same, with random models and queries |
+| [Checks without a clock, for 0.4](runs/quick-checks-0.4.md) | the same, with stopped clocks, forks and a reverted node |
 | [Storage, for 0.4](runs/storage-0.4.md) | the same, with kills, bad disks and restores |
 | [Starved runs](runs/starved-runs.md) | fault tests on too few cores |
 | [Suspected losses](suspected-losses.md) | what became of each lead and limit |
