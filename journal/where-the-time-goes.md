@@ -68,3 +68,9 @@ Real network cards take several times more packets than these tunnels. That move
 ## Our mistakes
 
 One run was lost because the last run's agents were still alive, and `init` rightly refused to discard their history. We did not count packets in the first two runs. In the first form of `--trace`, any reply within 500 ms of a failure counted as that failure's, which was 45% of all writes. It must now also be twice as slow as usual. The cluster took 290 core-hours.
+
+## The questions after the new loop
+
+5. With fewer packets at the nodes, does the first server get a write sooner, beside the old build on the same machines?
+6. Do 10,000 servers still stop, with either clock?
+7. Do workers' own datagrams harm the nodes at the brief's size?
