@@ -6,7 +6,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 | state | pages | means |
 | --- | --- | --- |
 | **open** | 7 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 484 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| mended | 485 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
 
@@ -77,6 +77,7 @@ An acknowledged change, or its audit trail, was lost.
 | [A release let a dismissed administrator or a renamed leaver back in](release_lets_somebody_back_in.md) | mended |
 | [After a skip, a provider's large request applied although its commit had refused it](skip_applies_a_providers_refused_commit.md) | mended |
 | [A snapshot that could not be decoded replaced a follower's good one](snapshot_is_published_before_it_is_read.md) | mended |
+| [A base that went bad under a running lone node stayed bad, and the next start found no state](bad_base_goes_unnoticed.md) | mended |
 
 ## Stale answers
 

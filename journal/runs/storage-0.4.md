@@ -8,8 +8,8 @@ It used real processes of a debug and an optimized build, on 3 cores of a busy m
 **A base that goes bad under a running lone node stays bad, and the next start finds no state.** We overwrote 3 bytes in the largest file of a snapshot with 200,000 grants, made 200 more writes with a snapshot every 20, and restarted the node cleanly.
 Release 0.3 had replaced the file by then, and started. The new node set its log aside and waited for a restore, although it had held the right state in memory until it stopped.
 
-A layer is verified only at a start, a backup or a transfer, and a base may last for 256 snapshots. With 3 nodes the same damage to two of them did no harm, even when the third was emptied next.
-**It is not mended, and has no test.** A node could verify its snapshot now and then, since it already writes a new base when it finds one bad.
+A layer was verified only at a start, a backup or a transfer, and a base may last for 256 snapshots. With 3 nodes the same damage to two of them did no harm, even when the third was emptied next.
+**It has since been [mended](../bugs/bad_base_goes_unnoticed.md):** a node verifies its layers before it adds to them, and writes a new base if one is bad. This scene was not run again.
 
 ## What held
 

@@ -7,6 +7,7 @@ mod compaction;
 pub(crate) mod failover;
 pub(crate) mod needs;
 mod network;
+mod scrub;
 mod storage;
 #[cfg(test)]
 pub(crate) mod tests;

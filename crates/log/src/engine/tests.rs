@@ -1,6 +1,8 @@
 //! The real disk and the real applier, under openraft's own suite for storage among others.
 
 use std::io::{self, Read};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use openraft::storage::{
@@ -8,16 +10,18 @@ use openraft::storage::{
 };
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, StorageError};
+use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use super::Applier;
 use super::applier::RaftSnapshot;
+use super::backlog::Backlog;
 use crate::disk::{DataDir, Disk, Header};
 use crate::error::Halt;
 use crate::history::HistoryId;
 use crate::poison::Marker;
 use crate::types::{Addresses, Entry, Types, log_id};
-use crate::{Committed, Extras, Machine, Occasion, Saving};
+use crate::{Attachment, Committed, Extras, Machine, Occasion, Saving};
 
 pub(crate) struct Stateless;
 
@@ -113,4 +117,71 @@ async fn a_snapshot_that_cannot_be_decoded_does_not_replace_a_good_one() {
         assert_eq!(installed.is_ok(), state.is_empty());
         assert_eq!(disk.verified_snapshot().unwrap().unwrap().header.last, Some(log_id(1, 4)));
     }
+}
+
+/// Adds a file with each snapshot, and drops all but the first `irreplaceable` to begin anew.
+struct Layered {
+    files: Arc<Mutex<Vec<Attachment>>>,
+    irreplaceable: usize,
+}
+
+impl Machine for Layered {
+    fn apply(&mut self, entries: &[Committed], used: &dyn Fn()) -> io::Result<Vec<Bytes>> {
+        Stateless.apply(entries, used)
+    }
+
+    fn snapshot(&mut self, occasion: Occasion) -> Saving {
+        let files = self.files.clone();
+        if occasion.is_anew {
+            files.lock().truncate(self.irreplaceable);
+        }
+        let attachments = Box::new(move |dir: &std::path::Path| {
+            let mut files = files.lock();
+            files.push(Attachment::create(dir, |to| to.write_all(b"good"))?);
+            Ok(files.clone())
+        });
+        Saving { attachments, ..Stateless.snapshot(occasion) }
+    }
+
+    fn restore(&mut self, from: &mut dyn Read, extras: Extras) -> io::Result<()> {
+        Stateless.restore(from, extras)
+    }
+}
+
+/// Spoils the first file, takes snapshots until one more is asked for, and takes that.
+async fn after_damage(irreplaceable: usize) -> io::Result<()> {
+    let dir = TempDir::new().unwrap();
+    let (_lock, disk) = DataDir::open(dir.path().into(), Halt::default()).unwrap();
+    let marker = Marker::open(dir.path(), Default::default()).unwrap();
+    let machine = Box::new(Layered { files: Arc::default(), irreplaceable });
+    let backlog = Backlog::default();
+    let mut applier =
+        Applier::start(machine, disk.clone(), marker.into(), backlog.clone()).unwrap();
+    applier.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    assert!(!backlog.calls_for_snapshot());
+
+    let files = std::fs::read_dir(dir.path().join("log-1")).unwrap();
+    let is_attachment =
+        |it: &std::fs::DirEntry| it.file_name().to_string_lossy().contains("attach");
+    let base = files.map(Result::unwrap).find(is_attachment).unwrap();
+    std::fs::write(base.path(), "evil").unwrap();
+    let began = Instant::now();
+    while !backlog.calls_for_snapshot() {
+        assert!(began.elapsed() < Duration::from_secs(30), "the damage goes unnoticed");
+        tokio::time::sleep(began.elapsed()).await;
+        applier.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    }
+    applier.get_snapshot_builder().await.build_snapshot().await.unwrap();
+    assert!(!backlog.calls_for_snapshot() && !disk.is_snapshot_lost(), "it would never end");
+    disk.snapshot().unwrap().unwrap().verify()
+}
+
+#[tokio::test]
+async fn a_base_that_goes_bad_is_replaced_although_nobody_asks_for_the_snapshot() {
+    after_damage(0).await.unwrap();
+}
+
+#[tokio::test]
+async fn finding_a_bad_file_that_memory_cannot_replace_does_not_stop_the_node() {
+    after_damage(1).await.unwrap_err();
 }

@@ -141,7 +141,7 @@ async fn a_layer_that_is_damaged_cut_short_or_gone_is_noticed_and_copied_from_a_
     acknowledged.check(&cluster).await;
 }
 
-/// No snapshot writes the base again by itself, so one that has gone bad would stay so.
+/// A backup may come before the next snapshot has noticed the damage.
 #[tokio::test]
 async fn a_base_that_goes_bad_under_a_running_node_spoils_no_backup_and_no_restart() {
     let cluster = start(1).await;
