@@ -19,10 +19,12 @@ async fn hospital() -> Cluster {
         "model write ehr model.json",
         "store supply ehr chart#ward",
         "grant user:ana nurse ward:4 --store ehr",
-        "grant user:ana blocked chart:203 --store ehr",
     ] {
         cluster.inforce(line).run().await.succeeded();
     }
+    // No node can see whether a row has this chart, so the block is in force and not verified.
+    let block = cluster.inforce("grant user:ana blocked chart:203 --store ehr").run().await;
+    block.ended(3, "rows may still give access");
     cluster
 }
 
