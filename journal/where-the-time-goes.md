@@ -1,6 +1,6 @@
 # Where the time of a write goes
 
-**Finding.** With 50 sites, a write spends two thirds or more of its time before its first server has it, or after its last one has. The servers' machines are mostly idle. What is full is each node's network stack, with the packets of 100 relays. With 10,000 servers that fed itself, and the fleet stopped. [The nodes' packets](packets-of-a-node.md) has what we changed.
+**Finding.** With 50 sites, a write spends two thirds or more of its time before its first server has it, or after its last one has. The servers' machines are mostly idle. What was full was each node's network stack, with the packets of 100 relays. With 10,000 servers that fed itself, and the fleet stopped. After the new loop it did not, but default settings are still over 40 times the limit. [The nodes' packets](packets-of-a-node.md) has what we changed.
 
 ## The questions for separate machines
 
@@ -74,3 +74,40 @@ One run was lost because the last run's agents were still alive, and `init` righ
 5. With fewer packets at the nodes, does the first server get a write sooner, beside the old build on the same machines?
 6. Do 10,000 servers still stop, with either clock?
 7. Do workers' own datagrams harm the nodes at the brief's size?
+
+## After the new loop, at `cce9bbec`
+
+These were 106 other machines of the same kind, and the builds had no LTO. The hosts were kinder to the nodes this time, so **only the second and third columns can be compared with each other**. Each column is one run.
+
+| | the brief, default clock | 1,200, `steady`: the old build | the same: the new | 10,000, `steady` | 10,000, default clock |
+| --- | --- | --- | --- | --- | --- |
+| the wait, p50/p99; the limit is 9/35 | 508/1,528 | 110/231 | 110/778 | 135/228 | 533/935 |
+| the first server has it | 243; 272 | 24; 22 | 31; 750 | 22; 27 | 205; 214 |
+| half of them | 254; 287 | 33; 31 | 40; 758 | 36; 40 | 218; 226 |
+| nine in ten | 262; 294 | 41; 39 | 47; 765 | 44; 49 | 229; 235 |
+| the last | 305; 335 | 82; 190 | 90; 832 | 120; 176 | 417; 425 |
+| the reply | 496; 1,561 | 110; 250 | 110; 835 | 135; 231 | 530; 912 |
+| the tail was mostly: the reports and vouches | 57% | 21% | 14% | 0% | 7% |
+| a stalled machine; a server that was late otherwise | 6%; 1% | 44%; 31% | 57%; 12% | 71%; 26% | 54%; 18% |
+| a failed server; a healthy one that was waited out | 35%; 0% | 4%; 1% | 14%; 3% | 2%; 0% | 21%; 1% |
+| the usual servers' machine: programs, kernel, disk, idle, withheld, % | 7, 14, 0, 71, 8 | 3, 6, 0, 86, 5 | 3, 5, 0, 88, 4 | 10, 15, 0, 63, 12 | 15, 22, 0, 48, 12 |
+| the machine that was most often last: how often; its cores withheld | 31%; 63% | 27%; 64% | 33%; 62% | 35%; 70% | 44%; 67% |
+| a node's TCP packets a second each way, thousands | 126 to 172 | 65 to 97 | 43 to 57 | 74 to 83 | 100 to 154 |
+| its datagrams each way, thousands | 9 to 12 | | | | 5 to 12 |
+| the most that a node's host withheld, cores | 1.8 | 3.0 | 4.6 | 2.3 | 3.1 |
+| a check's call, p50/p99 | 28/59 | 0.001/0.012 | 0.001/0.012 | 0.001/0.012 | 36/92 |
+| due checks that were made | 19% | 100% | 100% | 100% | 13% |
+| healthy checks refused | 0 | 0 | 0 | 0 | 0 |
+
+No answer was stale or wrong. In the first column, the scenario of bursts waited 229/525, and its slowest burst took 1,064 ms. The import took 415 s, and the fleet loaded it in about 60 s. The second cluster took 143 core-hours.
+
+- **10,000 servers did not stop, with either clock, and none refused.** That is one run each, and we did not run the old build at that size on these machines. So the kinder hosts may have a part in it.
+- **A node's packets fell by two fifths** with 1,200 servers, and the median did not move. The new build's p99 was worse. Its slowest writes were slow before their first server, in a run in which two nodes lost about half of their cores. We did not trace them.
+- **80,000 packets a second is no fixed limit.** These nodes took twice that.
+- **Default settings are far from the target.** With a proof for every check, the datagrams reach their bound, and most checks wait for a round through their agent and its relay. Those rounds triple the nodes' TCP packets, and a write takes over 200 ms to reach its first server. Requests that share proofs, and witnesses, were not run here.
+
+## What stands in the way
+
+1. **With the default clock: the relays' rounds.** A relay that trusts no clock begins a round as soon as the last has ended, whenever a check waits. Those need a budget that follows the number of relays, as renewals have.
+2. **With a steady clock: the last tenth of the servers**, which takes 40 to 75 ms, on machines that lose two thirds of their cores. A write waits until a stalled relay's lease has run out, or the relay has run. Only shorter leases for relays, or relays on quieter hosts, can shorten that.
+3. **The 22 to 31 ms before the first server**, against a limit of 7. The trace does not yet divide them among the client, the log and the relay.
