@@ -18,7 +18,8 @@ use crate::{ReadError, Reader, boottime, gate};
 /// Later than every deadline.
 const UNKNOWN: Moment = Moment(u64::MAX);
 
-/// How often a check that waits for a round looks whether its own proof has become good after all.
+/// How soon a check that waits for a round looks whether its own proof has become good after all. The
+/// gaps then double, or thousands of late workers would take the cores that their answers need.
 const LATE_PROOF_POLL: Duration = Duration::from_millis(2);
 
 /// A check that begins later than this after its request's proof makes its own. So a proof that is
@@ -179,7 +180,7 @@ impl Began {
             let timeout = if left.is_zero() { timeout } else { left.min(timeout) };
             let timeout = match self.advance(reader, timeout) {
                 Progress::Proved | Progress::UnderWay(_) => return Ok(()),
-                Progress::Stuck => timeout.min(LATE_PROOF_POLL),
+                Progress::Stuck => timeout.min(boottime().since(self.at).max(LATE_PROOF_POLL)),
                 Progress::Impossible => timeout,
             };
             self.call_for_round(header)?;
