@@ -33,4 +33,4 @@ By reading, a node sent each relay 250 ranges and 140 grants a second. It receiv
 
 That first pace kept no regard for the number of relays, so the second row does not separate the two. A second run of it was starved, at 11,000 to 25,000 and a p99 of 779 ms. The gaps gain nothing here, where no node is late. In virtual time, a relay sends at most 15 messages in the 200 ms for which a node hears none.
 
-On separate machines, all the changes together took a node from 65,000 to 97,000 packets a second each way to 43,000 to 57,000, [in one pair of runs](where-the-time-goes.md#after-the-new-loop-at-cce9bbec). The median wait was the same. Relays that trust no clock still send three times as many.
+On separate machines, all the changes together took a node from 65,000 to 97,000 packets a second each way to 43,000 to 57,000, [in one pair of runs](where-the-time-goes.md#after-the-new-loop-at-01947411). The median wait was the same. Relays that trust no clock still send three times as many.

@@ -75,7 +75,7 @@ One run was lost because the last run's agents were still alive, and `init` righ
 6. Do 10,000 servers still stop, with either clock?
 7. Do workers' own datagrams harm the nodes at the brief's size?
 
-## After the new loop, at `cce9bbec`
+## After the new loop, at `01947411`
 
 These were 106 other machines of the same kind, and the builds had no LTO. The hosts were kinder to the nodes this time, so **only the second and third columns can be compared with each other**. Each column is one run.
 

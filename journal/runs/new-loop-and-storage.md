@@ -49,6 +49,35 @@ The new build is `f05adb4f`, which has workers' own proofs, but neither their bo
 
 The commands are those of [the baseline](../baseline-0.3.md), with scenarios of 4 to 6 s.
 
+## Checks without a clock, with the new loop
+
+The new build is `e54d61be`, and the scenarios lasted 5 or 6 s. The host withheld much of the first run of 0.3.
+
+| a call's p99 | 0.3 | new | target |
+| --- | --- | --- | --- |
+| 50 servers | 10.0, 5.0, 4.7 | 0.75, 0.62, 0.66 | 0.6 |
+| the same beside a frozen node | 8.9, 4.5, 4.5 | 0.69, 0.59, 0.62 | 1 |
+| the same at 85 ms, where only the new build has witnesses | 126, with 4% made | 0.79, 0.66, 0.72 | 1 |
+| CPU time for a check in the first row, µs | 232, 275, 274 | 258, 234, 236 | a third |
+| a write's p99 in the first row | 27, 15, 13 | 15, 12, 14 | |
+
+With 9,600 private caches and `steady` clocks, a storm's p99 was 1,258, 863 and 1,021 against 1,255, 1,104 and 1,100. The target is 0.6 times. Neither build refused.
+
+## Proofs for 1,200 servers on one machine
+
+    INFORCE_CLOCK=none inforce-lab bench steady --servers 1200 --grants 50000 --checks-per-request 41 --seconds 5
+
+**Here the new build is far worse.** Both sides had the new build's workers, which make 41 calls under one proof. With its own workers and one call of 41, 0.3 [made every check](../baseline-0.3.md), and refused none.
+
+| | 0.3's members | `e54d61be` |
+| --- | --- | --- |
+| a write's p99 | 1,923, 523, 1,236 | 22,747, 17,077, 15,146 |
+| due checks that were made, % | 52, 102, 97 | 48, 74, 31 |
+| healthy checks refused, in 100,000 | 52, 0, 0.6 | 49, 6, 80 |
+| the workers' cores | 20, 14, 21 | 22, 21, 25 |
+
+The workers take most of the machine. By reading, each whose proof was late looked again every 2 ms, so those gaps now double. That cannot be all, since workers beside 0.3's agents send no datagrams.
+
 ## A collapse that the benchmark caused
 
 The first runs of `f05adb4f` and `a4675903` with 1,200 agents were far worse than 0.3. In 8 of the latter's 9 scenarios, p99 was 2.1 to 2.6 s and healthy servers refused. We suspected the new leases, the spacing of appends and the proofs. But the workers took 10 to 13 cores against 6, and 1.5 more even in a calm storm.
