@@ -103,7 +103,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [One scheduler for writes](scheduling-writes.md) | The leader has four lanes, whose windows follow the delay, and an entry gets the fuel that it is charged for. | stands |
 | [Cheaper single writes](cheap-writes.md) | Waiting requests share messages and syncs, and each keeps an entry of its own. | stands |
 | [Bursts, retries and a provider's writes](bursts-and-retries.md) | Retries share their records, the leader spaces its appends, and SCIM shares a read index. | stands |
-| [Judging a removed link once](links-judged-once.md) | A receipt asks about those who could still have access. | stands |
+| [Judging a removed link once](links-judged-once.md) | A receipt asked about those who could still have access, and took too long over long names. | removed |
 | [What a write costs](cost-of-a-write.md) | One thread syncs the log, a lane has one batch on its way, and plain receipts need no search. | stands |
 | [Bounded entries](bounded-entries.md) | What one request may cost is bounded, and a fuzzer holds every entry to that budget. | stands |
 | [Large removals](large-removals.md) | A removal of any size ends at one position, and is swept later. | stands |

@@ -2,7 +2,7 @@
 
 **Decision.** The receipt of a removed link asks about the people who could still have access, and not about everybody who had it.
 
-**Status: stands.** A link that blocks, and a move between two large wards, are still judged for each person.
+**Status: removed**, and kept as [a patch](attempts/links-judged-once.patch). The fuzzer's receipt of 4,000 deleted links with names of 1 KiB took 1.9 s against a budget of 1.1, and 0.66 s without it. Charging three steps for each name that it returned changed nothing. Listing the userset first mended that case, and three others still took 1.3 to 1.4 s against 0.9. Each round of both lists probably needs a higher charge.
 
 ## The problem
 

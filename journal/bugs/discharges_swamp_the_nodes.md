@@ -23,4 +23,3 @@ A reply that has a place still waits for its own receipt, however long a full ma
 **Test.** `costly_receipts_hold_up_only_the_replies_that_are_working_them_out`, in the crate `node`.
 
 **Cost.** Under such a load most removals of tuples are `unverified` within 1 s, where they were `verified` much later.
-That now holds only for links that block, and for moves between large wards: any other link [is judged once](../links-judged-once.md).

@@ -8,7 +8,6 @@ mod delegates;
 mod endings;
 mod grants;
 mod inquiry;
-mod keepers;
 mod lifts;
 mod members;
 mod names;
@@ -18,7 +17,7 @@ mod ways;
 
 use std::rc::Rc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use inforce_api::{Finding, Grant, Receipt, TypedId};
 use inforce_index::relate::{self, Scope, Source};
 use inforce_index::{Edge, Id, Relation, Space};
@@ -67,8 +66,6 @@ struct Judge<'a> {
     leaves: HashMap<u64, Option<Rc<Leaves>>>,
     /// By model and definition.
     below: HashMap<(u64, usize), Below>,
-    /// By store and type, the labels that any model's relations on that type depend on.
-    labels_of_types: HashMap<(String, String), HashSet<Id>>,
     /// By label, whether any store follows its tuples as links.
     links: HashMap<Id, bool>,
     model_bytes_left: usize,
@@ -149,7 +146,6 @@ impl<'a> Judge<'a> {
             readers: HashMap::default(),
             leaves: HashMap::default(),
             below: HashMap::default(),
-            labels_of_types: HashMap::default(),
             links: HashMap::default(),
             model_bytes_left: MODEL_BYTES,
             holds_anything: HashMap::default(),

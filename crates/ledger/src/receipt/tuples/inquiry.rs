@@ -227,11 +227,7 @@ impl Judge<'_> {
         let new_links = links.filter(|&it| it != tuple && !self.before.contains(it));
         let new_links = Vec::from_iter(new_links.map(|it| spelling(self.state, it)));
         let mut is_doubtful = false;
-        let people = match blocks {
-            true => members(linked, model, target, tuple.from)?,
-            false => self.who_may_keep(inquiry, target, tuple)?,
-        };
-        for member in people {
+        for member in members(linked, model, target, tuple.from)? {
             let user = member.user();
             let is_in = |state, link: Tuple<'_>| {
                 let relation = relation_of(model, target);
@@ -424,12 +420,7 @@ impl Judge<'_> {
 
     /// The tuples of the store whose user is `object`, or one of its usersets. For a removal, they
     /// include those that the same request removes. They are all, unless they are `most` or more.
-    pub(super) fn tuples_that_name(
-        &self,
-        inquiry: Inquiry<'_>,
-        object: Id,
-        most: usize,
-    ) -> BTreeSet<Edge> {
+    fn tuples_that_name(&self, inquiry: Inquiry<'_>, object: Id, most: usize) -> BTreeSet<Edge> {
         let is_in_store =
             |it: &Id| self.state.stores.label_in(inquiry.store, *it).store == inquiry.store.id;
         let states =

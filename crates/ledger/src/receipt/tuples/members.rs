@@ -20,40 +20,17 @@ pub(super) fn members(
     definition: usize,
     object: Id,
 ) -> Result<BTreeSet<Named>, Unchecked> {
-    let labels = labels_of(state, model, definition)?;
-    people_under(state, model, &labels, &[object], usize::MAX)?.ok_or(Unchecked)
-}
-
-/// The labels that `definition` depends on.
-pub(super) fn labels_of(
-    state: &Overlay<'_>,
-    model: &Model,
-    definition: usize,
-) -> Result<HashSet<Id>, Unchecked> {
     state.glance(model.json().len());
     unchecked_if(state.is_exhausted())?;
     let labels = walk::labels_below(model.plan(), definition as u32);
-    Ok(labels.map(|it| Id(model.labels[it as usize])).collect())
-}
-
-/// Every user from whom tuples of these `labels` lead up to any of `objects`, unless that takes more
-/// than the `most` tuples.
-pub(super) fn people_under(
-    state: &Overlay<'_>,
-    model: &Model,
-    labels: &HashSet<Id>,
-    objects: &[Id],
-    mut most: usize,
-) -> Result<Option<BTreeSet<Named>>, Unchecked> {
+    let labels = HashSet::from_iter(labels.map(|it| Id(model.labels[it as usize])));
     unchecked_if(labels.iter().any(|it| state.stores.labels[&it.0].is_supplied))?;
     let mut members = BTreeSet::new();
-    let mut seen = HashSet::from_iter(objects.iter().copied());
-    let mut unvisited = objects.to_vec();
+    let mut seen = HashSet::from_iter([object]);
+    let mut unvisited = vec![object];
     while let Some(object) = unvisited.pop() {
         let tuples = |relation| state.tuples_if(relation, object, |it| labels.contains(it));
         for tuple in tuples(Relation::Users).chain(tuples(Relation::Usersets)).map(Edge::at_home) {
-            let Some(left) = most.checked_sub(1) else { return Ok(None) };
-            most = left;
             let marks = &state.stores.labels[&tuple.to.0];
             let spelling = spelling(state, tuple);
             let user = spelling.tuple().user;
@@ -65,5 +42,5 @@ pub(super) fn people_under(
             unvisited.extend(Some(from_user(tuple).from).filter(|&it| leads_on && seen.insert(it)));
         }
     }
-    unchecked_if(state.is_exhausted()).map(|()| Some(members))
+    unchecked_if(state.is_exhausted()).map(|()| members)
 }

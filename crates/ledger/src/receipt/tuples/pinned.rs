@@ -267,7 +267,7 @@ impl Judge<'_> {
     }
 
     /// Pays for compiling `model`.
-    pub(super) fn compile(&mut self, model: &Model) -> Result<(), Unchecked> {
+    fn compile(&mut self, model: &Model) -> Result<(), Unchecked> {
         unchecked_if(!self.state.step())?;
         model.labels.first().map_or(Ok(()), |&it| self.readers(model, Id(it), None).map(drop))
     }

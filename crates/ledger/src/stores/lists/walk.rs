@@ -67,22 +67,10 @@ pub(crate) fn objects_within<I: Iterator<Item = Id>>(
 
 /// The places of the labels that `root` depends on.
 pub(crate) fn labels_below(plan: &Plan, root: u32) -> impl Iterator<Item = u32> + use<> {
-    steps_below(plan, root).filter_map(label_of)
-}
-
-/// The same for all the relations of the type `kind`.
-pub(crate) fn labels_below_type(plan: &Plan, kind: &str) -> impl Iterator<Item = u32> + use<> {
-    let is_of_kind = |name: &str| name.split_once('#').is_some_and(|it| it.0 == kind);
-    let roots = (0..).zip(&plan.definitions).filter(|it| is_of_kind(&it.1.name)).map(|it| it.0);
-    let leaves = leaves_below(plan, &Vec::from_iter(roots), Route::Every).into_values().flatten();
-    leaves.filter_map(|(leaf, _)| label_of(leaf))
-}
-
-fn label_of(leaf: Step) -> Option<u32> {
-    match leaf {
+    steps_below(plan, root).filter_map(|leaf| match leaf {
         Step::Direct { label, .. } | Step::Wildcard { label, .. } => Some(label),
         _ => onward(leaf)?.0,
-    }
+    })
 }
 
 /// The leaves of `root`, and of each definition that it depends on.

@@ -483,33 +483,6 @@ fn a_link_is_judged_for_each_person_whom_it_reaches() {
     }
 }
 
-/// Asking about each of the staff for each chart would use up the receipt's steps many times over.
-#[test]
-fn a_link_is_judged_once_for_a_large_ward_and_finds_whoever_keeps_anything() {
-    let mut node = Node::new();
-    let notes =
-        ["note#chart: [chart]", "note#author: [user]", "note#reader: reader/chart or author"];
-    node.model(&model(&notes[..2])).unwrap();
-    node.model(&model(&notes)).unwrap();
-    node.write((0..5_000).map(|n| format!("user:nurse-{n} staff ward:4"))).unwrap();
-    node.write((0..54).map(|n| format!("ward:4 ward chart:{n}"))).unwrap();
-    node.write((0..54).map(|n| format!("user:doctor treats chart:{n}"))).unwrap();
-    let discharge = |n| format!("s delete_tuple ward:4 ward chart:{n}");
-    let all = Vec::from_iter((0..50).map(discharge)).join("; ");
-    assert_eq!(expect(&mut node, &all, Verified).changed, 50);
-
-    for (chart, kept) in [
-        (50, ["user:nurse-4321 treats chart:50", "user:doctor author note:9"]),
-        (51, ["group:night#member treats chart:51", "user:nurse-4321 member group:night"]),
-        (52, ["chart:52 chart note:1", "user:nurse-4321 author note:1"]),
-        (53, ["ward:5 ward chart:53", "user:nurse-4321 staff ward:5"]),
-    ] {
-        node.write(kept).unwrap();
-        let receipt = expect(&mut node, &discharge(chart), AccessRemains);
-        assert_eq!(&*receipt.still_allowed[0].check.as_ref().unwrap().subject, "user:nurse-4321");
-    }
-}
-
 #[test]
 fn a_team_that_leaves_a_widely_used_group_is_judged_for_each_member() {
     let tuples = [
