@@ -83,3 +83,27 @@ The workers take most of the machine. By reading, each whose proof was late look
 The first runs of `f05adb4f` and `a4675903` with 1,200 agents were far worse than 0.3. In 8 of the latter's 9 scenarios, p99 was 2.1 to 2.6 s and healthy servers refused. We suspected the new leases, the spacing of appends and the proofs. But the workers took 10 to 13 cores against 6, and 1.5 more even in a calm storm.
 
 An agent had begun to [watch its region's directory](../old-sdks.md), and the benchmark kept all 1,200 regions in one. A worker that waits opens its region to see whether the agent lives, so each such look made about 1,000 events. Real servers have a directory each. Once the benchmark's had too, the collapse was gone. We did not profile it, and a few changes to the policy came in between, so the cause is inferred.
+
+## Storage and writes
+
+    inforce-lab bench writes peak --grants 10000000 --length 10s --servers 2
+    inforce-lab bench writes scim --users 100000
+
+The new build is `e54d61be`. The targets are for 300 million facts, which we have not run, and the ratios of bytes and starts should be better there.
+
+| | 0.3 | new | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| the import, s | 18.7, 16.3, 17.4 | 13.9, 14.9, 14.6 | 0.84 | 0.4 |
+| written for it by a node, MB | 476, 460, 503 | 393, 428, 439 | 0.90 | 0.15 |
+| by an agent | 506, 473, 472 | 105, 108, 146 | 0.23 | 0.15 |
+| written by a node at 5,000 a second, MB/s | 15.8, 9.9, 16.2 | 10.3, 3.0, 3.4 | 0.22 | 0.05 |
+| the nodes' cores meanwhile | 6.0, 5.6, 5.5 | 3.7, 3.7, 3.5 | 0.66 | |
+| a write's median meanwhile | 5.0, 4.9, 4.7 | 6.4, 7.3, 6.4 | 1.3 | |
+| p99 when the leader is killed | 201, 118, 96 | 108, 220, 219 | 1.9 | 0.25 |
+| p99 when it returns | 260, 260, 258 | 260, 261, 262 | 1.0 | 0.25 |
+| a killed follower's start, s | 2.1, 2.2, 2.1 | 2.2, 2.2, 2.4 | 1.0 | 0.25 |
+| a new agent's start | 217, 212, 193 | 164, 160, 174 | 0.77 | 0.25 |
+| SCIM's creations a second, thousands | 16.2, 16.9, 16.0 | 18.9, 20.1, 17.8 | 1.16 | 3 |
+| its deactivations | 12.7, 13.2, 14.9 | 18.2, 18.3, 19.9 | 1.39 | 3 |
+
+The fewer cores and the longer median probably both come from [spacing the leader's appends](../bursts-and-retries.md#the-single-write).
