@@ -84,6 +84,7 @@ Idle links cost the nodes too: 10,000 caches with 3 lifelines each asked 30,000 
 - **That the time for a move within the site counts from a failure.** A cache that had moved because its home was reluctant waited two of the new home's cycles, and lapsed for 617 ms at a round trip of 200. It now counts from when the site's last lease was due.
 - **That every site needs 100 ms for a move within it.** Seed 1606 has a site with one relay, whose checks then waited for nothing.
 - **That a relay's every late answer is a failure.** A frozen relay answers all its questions when it thaws, and one freeze kept its caches away for a minute. One spell of silence now counts once.
+- **That a slow answer means a crowd.** A searching cache spared a relay for four times as long as its last answer had queued, so one that had just thawed was not asked, and checks waited for up to 500 ms on real processes when the home froze next. That rest is now at most four of the home's rounds, which are long only in a crowd.
 - **Sparing the nodes kept a cache from one that was already serving it**, since the node's leases kept moving the moment of last resort.
 - **A cache that sleeps longer counts less of a stall as an absence** (H7). With longer leases a starved cache ended its roll call too soon, which a test of restores caught. After a long stall it now plans its ticks 20 ms apart.
 

@@ -148,6 +148,21 @@ fn a_site_whose_relays_all_freeze_turns_to_the_nodes_before_a_long_lease_has_end
 }
 
 #[test]
+fn a_cache_whose_home_freezes_moves_at_once_to_a_relay_that_has_just_thawed() {
+    for frozen_ms in (1_000..3_000).step_by(250) {
+        let mut world = fleet_of(Settings::default());
+        let home = world.home(0);
+        world.freeze((0..3).filter(|&relay| relay != home).map(At::Relay));
+        world.run(ms(frozen_ms));
+        world.release();
+        world.run(ms(300));
+        world.freeze_machine(home);
+        world.run(ms(2_000));
+        assert_eq!(world.longest_lapse([0]), Duration::ZERO, "after {frozen_ms} ms");
+    }
+}
+
+#[test]
 fn no_cache_returns_to_a_relay_for_as_long_as_that_keeps_stalling() {
     let mut world = fleet_of(Settings::default());
     let flaky = world.home(0);

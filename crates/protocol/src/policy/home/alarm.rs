@@ -151,7 +151,7 @@ impl Homes {
 
     /// The part of a `relay`'s cycle that its way to the nodes cannot explain. In a sudden overload, the
     /// queue that its last answer met shows more than it knew when it sent that.
-    fn round(&self, relay: &Contact) -> Duration {
+    pub(super) fn round(&self, relay: &Contact) -> Duration {
         relay.cycle.saturating_sub(self.detour(relay)).max(relay.queued)
     }
 

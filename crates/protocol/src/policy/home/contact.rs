@@ -209,9 +209,11 @@ impl Contact {
         self.rests_until = Moment::ZERO;
     }
 
-    /// The same, unless it has yet to answer the last request, or has just done so slowly.
-    pub(super) fn probe_if_idle(&mut self, now: Moment) {
-        if self.unanswered_since.is_none() && now >= self.answered_at + 4 * self.queued {
+    /// The same, unless it has yet to answer the last request, or has just done so slowly. That is a sign of
+    /// a crowd only as far as the `home_round` is long too. Otherwise it had stalled, and may be well by now.
+    pub(super) fn probe_if_idle(&mut self, now: Moment, home_round: Duration) {
+        let rest = 4 * self.queued.min(home_round);
+        if self.unanswered_since.is_none() && now >= self.answered_at + rest {
             self.probe_now();
         }
     }

@@ -147,12 +147,13 @@ impl Homes {
             return now >= contact.proven_at();
         }
         let is_far = contact.distance.get() > NEARBY;
+        let home_round = self.at_home().map_or(Duration::ZERO, |home| self.round(home));
         for (other, contact) in self.contacts.iter_mut().enumerate() {
             // So however many far ones have failed, one round trip shows which.
             let is_doubted = is_far && contact.talk.is_none() && contact.answered_at < since;
             let is_asked = if other == index { !is_far || is_suspect } else { is_doubted };
             if is_asked {
-                contact.probe_if_idle(now);
+                contact.probe_if_idle(now, home_round);
             }
         }
         is_far && !is_suspect
