@@ -26,6 +26,11 @@ const STRETCH_BYTES: [usize; 2] = [512 << 10, 8 << 20];
 /// So many bytes of deltas repay starting a thread.
 const BYTES_PER_THREAD: usize = 16 << 10;
 
+/// Each thread keeps some room of its own, by which the region grows. So beyond a few threads, there is
+/// one for each so many bytes of the region.
+const FEW_THREADS: usize = 4;
+const REGION_BYTES_PER_THREAD: usize = 2 << 20;
+
 /// The hints that one thread's changes add, and those that they make useless.
 #[derive(Default)]
 struct Renamed {
@@ -40,7 +45,8 @@ impl Store {
         mut encoded: &[u8],
         position: Position,
     ) -> Result<(), WriteError> {
-        let threads = threads().min(encoded.len().div_ceil(BYTES_PER_THREAD));
+        let most = FEW_THREADS.max(self.heap.words() * 8 / REGION_BYTES_PER_THREAD);
+        let threads = threads().min(most).min(encoded.len().div_ceil(BYTES_PER_THREAD));
         let heap = SharedHeap::new(&mut self.heap);
         let mut arenas = Vec::from_iter((0..threads).map(|_| heap.arena()));
         while !encoded.is_empty() {
