@@ -107,3 +107,17 @@ The new build is `e54d61be`. The targets are for 300 million facts, which we hav
 | its deactivations | 12.7, 13.2, 14.9 | 18.2, 18.3, 19.9 | 1.39 | 3 |
 
 The fewer cores and the longer median probably both come from [spacing the leader's appends](../bursts-and-retries.md#the-single-write).
+
+## The first full test run
+
+It ran on `e54d61be`, beside builds and other tests, at a load of 30 to 95.
+
+| failure | cause | outcome |
+| --- | --- | --- |
+| `a_frozen_node_refuses_no_check`, 1 run in 4 | A cache would not ask a relay that had just thawed. | Mended, in [the pace of a cache](../the-pace-of-a-cache.md). |
+| The fuzzer's receipt of deleted links | [The search for who may keep access](../links-judged-once.md) | Removed. |
+| The fuzzer's receipt of offboardings, 8.8 and 9.1 s against 8.3 | The load. `58f6dfec` took 8.9 s beside it. | Unchanged. |
+| `replaying_reuses_what_it_replaces` | 16 threads each kept room in a region of 6 MB. | Mended. |
+| `verify-restores` | [Dead addresses](../bugs/dead_addresses_delay_a_download.md) | Open. |
+| `verify-large`: one write waited 3.7 s against 3.25 | Not traced. Two earlier runs of the upgrade, on crowded cores, had such a wait too. | Unchanged. |
+| Four tests of filters, the guide and the runbook | They had not followed the new verdicts. | Their expectations follow. |
