@@ -92,7 +92,7 @@ const AREAS: &[Area] = &[
         about: "the command line, the console, metrics and deployment files",
         stages: "console deploy deploy-chart deploy-alerts nginx envoy",
         packages: "",
-        topics: "command_line deployment diagnosis metrics monitoring outside up",
+        topics: "command_line deployment diagnosis metrics monitoring outside slow_writes up",
     },
     Area {
         name: "sdks",

@@ -35,6 +35,7 @@ mod status;
 mod stored;
 mod stores;
 mod time;
+mod timing;
 mod typed;
 mod write;
 
@@ -101,6 +102,7 @@ pub use stores::{
     StoresPage, StoresQuery, TuplesPage, TuplesQuery, Ulid,
 };
 pub use time::{parse_time, time, unix_ms};
+pub use timing::{Phases, SlowWrite, Timing, WaitedFor};
 pub use typed::{ADOPTABLE, BadTypedId, DEACTIVATED, TypedId};
 pub use write::{
     MAX_CHANGES, MAX_LISTED_ACTIONS, MAX_PRECONDITIONS, MAX_REQUEST_BYTES, Spread, Stage,

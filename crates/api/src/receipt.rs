@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Because, Change, Grant, HoldsReceipt, Name, StoreName, Ulid, WriteReply};
+use crate::{Because, Change, Grant, HoldsReceipt, Name, StoreName, Timing, Ulid, WriteReply};
 
 /// The most misses, and the most unseen effects, that a receipt spells out.
 const MAX_MISSES: usize = 100;
@@ -36,6 +36,9 @@ pub struct ChangesReply {
     /// The caller lacks the right `read`, and so is told nothing that depends on the state.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub redacted: bool,
+    /// Where the time went, and whom the write waited for. It is absent from a dry run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timing: Option<Timing>,
 }
 
 impl ChangesReply {
@@ -64,6 +67,7 @@ impl ChangesReply {
             holds: None,
             receipt_unavailable: true,
             redacted: false,
+            timing: None,
         }
     }
 

@@ -4,7 +4,7 @@ use inforce_protocol::{CacheName, ClockTrust, NodeName, Position, SiteName, Vers
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Name, ScopeStatus, Timestamp};
+use crate::{Name, ScopeStatus, SlowWrite, Timestamp};
 
 /// The cluster and its caches, as one node sees them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -54,6 +54,10 @@ pub struct Status {
     pub missing_servers: Vec<CacheName>,
     /// The caches that a write is waiting for right now. So it is for a relay that is `lagging`.
     pub delaying: Vec<Delay>,
+    /// Up to 5 of the writes that the answering node took in the last 10 minutes, the slowest first.
+    /// Each took 25 ms or more, and was the slowest of its second.
+    #[serde(default)]
+    pub slowest_writes: Vec<SlowWrite>,
     /// The lengths of the caches' leases. Null if none of them is still running.
     pub leases: Option<LeaseLengths>,
     /// The cluster version, which the log is written in.

@@ -24,6 +24,27 @@ test("a frozen server is shown refusing, and its wait is charted", async ({ page
   await expect(page.getByText("Every server is current.")).toBeVisible();
 });
 
+// Only the write is made up, so that its names can be ones that no certificate could carry.
+test("the slowest changes are listed with their causes, as text", async ({ page, cluster }) => {
+  const causes = [
+    { server: "<b>server-9</b>", relay: "node-2", waited_ms: 1_400 },
+    { relay: "relay-1", site: "north", waited_ms: 900 },
+  ];
+  const phases = { queue_us: 40, commit_us: 2_200, servers_us: 1_410_000, sessions_us: 0 };
+  const timing = { ...phases, receipt_us: 9, waited_for: causes };
+  const write = { at: "2030-01-31T17:00:00Z", position: 17, waited_ms: 1_412, timing };
+  const json = { ...(await cluster.api("status")), slowest_writes: [write] };
+  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  await expect(section(page, "Slowest changes").getByRole("cell")).toHaveText([
+    /2030/,
+    "17",
+    "1.4 s",
+    "2 ms committing, 1.4 s waiting for servers",
+    "<b>server-9</b> behind the relay in node-2, relay relay-1 of north",
+  ]);
+  await expectAccessible(page);
+});
+
 test("a lost majority is an outage, with no server current", async ({ page, cluster }) => {
   const alarm = page.getByLabel("Outage").locator(".bad");
   await whileFrozen(cluster.nodes[1], () =>

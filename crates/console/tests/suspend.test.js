@@ -67,6 +67,9 @@ test("with a server frozen, it names the server and is done only when that refus
       /not yet in force.*2 of 3 servers confirmed.*Waiting for server-3(.+) of lease left/;
     const timesLeft = (await texts()).flatMap((text) => text.match(waiting)?.[1] ?? []);
     expect(new Set(timesLeft).size, "the lease counts down").toBeGreaterThan(1);
+    await expect(page.getByRole("dialog")).toContainText(
+      /Waited for server-3 behind the relay in node-\d.*s waiting for servers/,
+    );
   }
   await expect(page.getByRole("dialog").getByRole("definition")).toHaveText(["2", "1", /\d m?s/]);
   await expectAccessible(page);

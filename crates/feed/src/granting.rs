@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use inforce_protocol::node::{Grantor, OwnHistory, SURVEY_EVERY};
+use inforce_protocol::node::{Cause, Grantor, Lateness, OwnHistory, SURVEY_EVERY};
 use inforce_protocol::proof::Basis;
 use inforce_protocol::{
-    CacheView, Moment, NodeHolds, NodeName, Origin, RelayId, SignedRecord, SiteName, Vouch,
+    CacheView, Moment, NodeHolds, NodeName, Origin, Position, RelayId, SignedRecord, SiteName,
+    Vouch,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -70,6 +71,8 @@ pub struct Granting {
     pub(crate) grantor: Mutex<Grantor>,
     /// Beside the lock, so that no vouch waits for a thread that answers a worker.
     basis: ArcSwapOption<Basis>,
+    /// Beside it too, so that no vouch waits for the slow writes that ask.
+    pub(crate) lateness: Mutex<Lateness>,
     cluster: Arc<dyn Cluster>,
     /// What every uplink passes on unasked.
     pub(crate) notices: watch::Sender<Notices>,
@@ -83,6 +86,7 @@ impl Granting {
         Self {
             grantor,
             basis: ArcSwapOption::empty(),
+            lateness: Mutex::default(),
             cluster,
             notices: watch::Sender::default(),
             surveys: watch::Sender::default(),
@@ -171,14 +175,23 @@ impl Granting {
         self.surveys.borrow().answers.values().map(list).collect()
     }
 
+    /// Whom `position` has waited for, if it has only just come into force.
+    pub fn causes_of(&self, position: Position) -> Vec<Cause> {
+        self.lateness.lock().of(position)
+    }
+
     /// Vouches as leases run out, which no message announces. Leases carry the time in `unix_ms` (C8).
     pub async fn keep_time(self: Arc<Self>, unix_ms: impl Fn() -> u64) -> Infallible {
         loop {
-            self.update(|grantor, now| {
+            let late = self.update(|grantor, now| {
                 grantor.set_wall_clock(now, unix_ms());
                 grantor.survey(now);
+                grantor.late_relays(now)
             });
             let now = clock::now();
+            if !late.is_empty() {
+                self.lateness.lock().note_relays(now, &late);
+            }
             let expiry = self.grantor.lock().next_vouch_by_time(now);
             sleep(expiry.map_or(SURVEY_EVERY, |expiry| expiry.since(now).min(SURVEY_EVERY))).await;
         }

@@ -81,11 +81,12 @@ impl RelayServer {
                 biased;
                 frame = link.receive_frame() => {
                     let frame = frame?;
-                    let message = frame.decode()?;
+                    let (message, late) = frame.decode_with_trailer()?;
                     let named = incarnation_of(&message);
                     if let Some(new) = named.filter(|it| admitted.replace(*it) != Some(*it)) {
                         incarnations.admit(Instant::now(), &member, new)?;
                     }
+                    late.inspect(|late| uplink.hear_of_late(late));
                     uplink.hear(message, |reply| replies.push(Frame::encode(&reply)));
                     has_spoken = true;
                     let count = frame.size().div_ceil(MESSAGE_BYTES) as u64;

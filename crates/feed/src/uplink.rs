@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
+use inforce_protocol::late::LateServers;
 use inforce_protocol::{FromNode, Incarnation, Origin, RelayId, SignedRecord, SiteName, ToNode};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::clock;
 use crate::granting::{Granting, Notices, SurveyedCaches};
 
 /// Answers one relay. If the link ends, the relay's leases stand: its caches may still be answering.
@@ -51,6 +53,11 @@ impl Uplink {
             }
         }
         grant.map(FromNode::Grant).into_iter().for_each(reply);
+    }
+
+    /// Takes the names at the end of a message. Call it first, since the message may release a write.
+    pub fn hear_of_late(&self, servers: &LateServers) {
+        self.granting.lateness.lock().note_servers(clock::now(), (self.site, self.relay), servers);
     }
 
     /// Returns whenever [`Self::pass_notices_on`] may have something to send.

@@ -34,6 +34,16 @@ impl Frame {
         postcard::from_bytes(&self.0[HEADER_BYTES..]).map_err(LinkError::Malformed)
     }
 
+    /// The same for a message that may have another value behind it, which older releases do not read.
+    pub fn decode_with_trailer<'a, T: Deserialize<'a>, Trailer: Deserialize<'a>>(
+        &'a self,
+    ) -> Result<(T, Option<Trailer>), LinkError> {
+        let (message, rest) =
+            postcard::take_from_bytes(&self.0[HEADER_BYTES..]).map_err(LinkError::Malformed)?;
+        let trailer = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose();
+        Ok((message, trailer.map_err(LinkError::Malformed)?))
+    }
+
     /// A hash that no other frame can be made to have.
     pub fn digest(&self) -> [u8; 32] {
         blake3::hash(&self.0).into()

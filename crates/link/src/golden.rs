@@ -38,5 +38,6 @@ fn links() {
         .shape::<Issued>("a link for passes")
         .bytes("a request for a proof", &PASS.request(9))
         .bytes("its reply", &PASS.reply(&reply()))
+        .shape::<inforce_protocol::late::LateServers>("what may follow a relay's report")
         .check("link");
 }

@@ -32,6 +32,7 @@ mod roster;
 mod scim;
 mod server_scopes;
 mod service_accounts;
+mod slow_writes;
 mod status;
 mod stores;
 mod survey;
@@ -64,6 +65,7 @@ use self::metrics::Metrics;
 pub use self::oidc::{BadProvider, Provider, ProviderConfig};
 use self::request_log::RequestLog;
 pub use self::service_accounts::{BadAccounts, ServiceAccounts};
+use self::slow_writes::SharedSlowWrites;
 use self::survey::LastSurvey;
 use self::token_expiry::TokenExpiry;
 use crate::leases::Leases;
@@ -108,6 +110,7 @@ struct Api {
     lag: Arc<Lag>,
     read_ahead: openfga::ReadAhead,
     metrics: Metrics,
+    slow_writes: SharedSlowWrites,
     token_expiry: TokenExpiry,
     request_log: Option<RequestLog>,
     arrivals: Arc<Arrivals>,
@@ -150,6 +153,7 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
         lag: Arc::default(),
         read_ahead: openfga::ReadAhead::default(),
         metrics: Metrics::new(),
+        slow_writes: SharedSlowWrites::default(),
         token_expiry: TokenExpiry::default(),
     });
     tokio::spawn(api.arrivals.clone().run());

@@ -16,6 +16,7 @@ pub(crate) mod rations;
 mod returning;
 mod scheduler;
 mod stager;
+mod stopwatch;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -42,6 +43,7 @@ use self::intake::Unlogged;
 use self::outbox::Outbox;
 pub(crate) use self::proposal::Proposal;
 use self::rations::Rations;
+use self::stopwatch::Lap;
 use crate::audit::Stamper;
 use crate::leases::{HOLDS_TIMEOUT, Leases};
 use crate::peers::Peers;
@@ -127,6 +129,7 @@ struct Proposed {
     reply: Bytes,
     /// If it is known to be in force already.
     in_force: Option<InForce>,
+    lap: Lap,
 }
 
 impl Proposed {
@@ -228,6 +231,7 @@ impl Writer {
             Some(in_force) => in_force,
             None => Box::pin(self.await_force(position, patient_until)).await?,
         };
+        proposal.stopwatch.in_force(position, &self.leases);
         let closed = self.leases.await_holds(position, holds_until).await;
         if proposal.may_rebind && closed.is_some_and(|it| it.unheard > 0) {
             self.leases.await_rescoped_holds(holds_until).await;

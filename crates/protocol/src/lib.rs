@@ -11,6 +11,7 @@
 //! O1 to O4 for scopes, L1 to L8 for holds and R1 to R3 for the roster.
 
 pub mod cache;
+pub mod late;
 pub mod node;
 pub mod notice;
 pub mod policy;

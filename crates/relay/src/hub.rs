@@ -90,7 +90,11 @@ impl Relay {
                 return true;
             }
             (Effect::Tell(node, message), _) => {
-                uplinks.get(&node).inspect(|link| link.sender.send(&Frame::encode(&message)));
+                let frame = match upstream.names_after(node, &message) {
+                    Some(late) => Frame::encode(&(message, late)),
+                    None => Frame::encode(&message),
+                };
+                uplinks.get(&node).inspect(|link| link.sender.send(&frame));
             }
             (Effect::Feed(node, message), _) => {
                 feeds.get(&node).inspect(|link| link.sender.send(&Frame::encode(&message)));

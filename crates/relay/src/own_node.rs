@@ -55,6 +55,7 @@ impl OwnLinks {
     /// Returns whether the node has answered.
     pub(crate) fn tell(&mut self, upstream: &mut Upstream, message: ToNode) -> bool {
         let mut is_answered = false;
+        upstream.names_after(self.node.name, &message).inspect(|it| self.uplink.hear_of_late(it));
         self.uplink.hear(message, |reply| {
             is_answered = true;
             hear(upstream, self.node.name, &self.survey, reply);

@@ -8,7 +8,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use inforce_api::{
     CeilingRequest, Change, Name, OldCondition, Reason, RequestId, RightsChange, RightsRequest,
-    Safeguard, StoreName, Timestamp, TupleCondition, WriteReply, WriteRequest, WriteVerdict,
+    Safeguard, StoreName, Timestamp, Timing, TupleCondition, WriteReply, WriteRequest,
+    WriteVerdict,
 };
 
 use crate::connection::Connection;
@@ -286,7 +287,7 @@ impl Previewable {
             (reply, format!("dry run at position {position}: nothing was applied"))
         } else {
             let reply = key.advise(sent)?;
-            let heading = describe(&reply.write);
+            let heading = describe_timed(&reply.write, reply.timing.as_ref());
             (reply, heading)
         };
         let created = reply.created.as_ref().map(|id| format!("its id is {id}"));
@@ -339,6 +340,16 @@ impl Write {
 }
 
 pub(super) fn describe(reply: &WriteReply) -> String {
+    describe_timed(reply, None)
+}
+
+/// The same, with the reason if it was slow. That stays on the one line, which scripts may count on.
+fn describe_timed(reply: &WriteReply, timing: Option<&Timing>) -> String {
+    let why = timing.filter(|it| it.is_slow()).map(|timing| {
+        let causes = timing.causes().map(|it| format!("; waited for {it}"));
+        format!("(slow: {}{}) ", timing.phases, causes.unwrap_or_default())
+    });
+    let why = why.unwrap_or_default();
     let fenced = match reply.fenced {
         0 => String::new(),
         fenced => format!(", {fenced} fenced out and refusing"),
@@ -347,6 +358,6 @@ pub(super) fn describe(reply: &WriteReply) -> String {
     let WriteReply { position, waited_ms, token, .. } = reply;
     format!(
         "in force after {waited_ms} ms: on {caches}{fenced} (estimated count) \
-         (position {position}, token {token})"
+         {why}(position {position}, token {token})"
     )
 }

@@ -6,7 +6,7 @@ mod proofs;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use inforce_api::{NodeState, NodeStatus, Outage, StateSize, Status, TokenWarning};
+use inforce_api::{NodeState, NodeStatus, Outage, SlowWrite, StateSize, Status, TokenWarning};
 use inforce_protocol::UNKNOWN_SERVERS;
 
 use crate::connection::Connection;
@@ -53,6 +53,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
         .chain(two_histories(&status))
         .chain(status.sealed.then(|| SEALED.to_owned()))
         .chain(parts)
+        .chain(slowest_writes(&status))
         .chain(missing_servers(&status))
         .chain(older_servers(&status))
         .chain(older_sdks(&status))
@@ -140,6 +141,17 @@ fn nodes(status: &Status) -> String {
         [name, node.address.clone(), role.to_owned(), word(node.state), vouched]
     });
     table(["NODE", "ADDRESS", "ROLE", "STATE", "VOUCHED"], rows)
+}
+
+fn slowest_writes(status: &Status) -> Option<String> {
+    let slow = Vec::from_iter(status.slowest_writes.iter().filter(|it| it.timing.is_slow()));
+    let rows = slow.iter().map(|SlowWrite { at, position, waited_ms, timing }| {
+        let causes = timing.causes().unwrap_or_else(|| "-".to_owned());
+        let took = format!("{waited_ms} ms");
+        [format!("{at:.0}"), position.to_string(), took, timing.phases.to_string(), causes]
+    });
+    let heads = ["SLOWEST WRITES", "POSITION", "TOOK", "PHASES", "WAITED FOR"];
+    (!slow.is_empty()).then(|| table(heads, rows))
 }
 
 fn missing_servers(status: &Status) -> Option<String> {

@@ -64,6 +64,7 @@ mod sessions;
 mod sharing;
 mod site_operations;
 mod slow_nodes;
+mod slow_writes;
 mod stages;
 mod storage;
 mod stores;

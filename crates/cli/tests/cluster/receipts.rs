@@ -12,7 +12,7 @@ impl Cluster {
     async fn receipt(&self, node: usize, request: &Value) -> (u16, Value) {
         let (status, mut body) =
             reply(self.http(node, Method::POST, "/v1/changes").json(request)).await;
-        let timing = ["position", "token", "waited_ms", "caches", "fenced", "dry_run"];
+        let timing = ["position", "token", "waited_ms", "timing", "caches", "fenced", "dry_run"];
         body.as_object_mut().unwrap().retain(|field, _| !timing.contains(&field.as_str()));
         (status, body)
     }

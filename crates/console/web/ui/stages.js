@@ -7,6 +7,7 @@ import { icon } from "./icon.js";
 import { figures, notice } from "./layout.js";
 import { name } from "./name.js";
 import { fellShort, receipt } from "./receipt.js";
+import { causes, phases } from "./timing.js";
 
 const HEADLINES = {
   committing: ["info", "Sending the change", "Waiting for the nodes to commit it."],
@@ -86,8 +87,9 @@ function confirming({ confirmed, fenced, waiting, waiting_for: named }) {
   ];
 }
 
-function inForce({ position, caches, fenced, waited_ms: waited }, lastWait) {
-  const slowest = lastWait?.waiting_for.map((delay) => name(delay.name));
+function inForce({ position, caches, fenced, waited_ms: waited, timing }, lastWait) {
+  const held = causes(timing);
+  const slowest = !held && lastWait?.waiting_for.map((delay) => name(delay.name));
   const fencing = h(
     "p.muted",
     slowest && ["The last to be waited for: ", joined(slowest, ", "), ". "],
@@ -96,7 +98,12 @@ function inForce({ position, caches, fenced, waited_ms: waited }, lastWait) {
   return [
     steps(
       committed({ position }),
-      ["good", "Servers confirmed", fenced > 0 && fencing],
+      [
+        "good",
+        "Servers confirmed",
+        held && h("p.muted", "Waited for ", held, "."),
+        fenced > 0 && fencing,
+      ],
       ["good", "In force"],
     ),
     figures(
@@ -104,5 +111,6 @@ function inForce({ position, caches, fenced, waited_ms: waited }, lastWait) {
       ["Fenced out (estimate)", number(fenced)],
       ["Took", duration(waited)],
     ),
+    timing && h("p.muted.small", phases(timing)),
   ];
 }

@@ -24,6 +24,7 @@ use self::sessions::Sessions;
 use super::age::Sent;
 use super::auth::Caller;
 use super::origin::SameHistory;
+use super::owners::may_see_fleet;
 use super::problems::unavailable;
 use super::{Api, Shared};
 use crate::leases::HOLDS_TIMEOUT;
@@ -163,6 +164,18 @@ impl Api {
         arrived: Instant,
         committed: impl FnOnce(Position),
     ) -> Result<WriteReply, Problem> {
+        let reply = self.put_in_force(proposal.clone(), arrived, committed).await?;
+        self.time(&proposal, arrived, reply.position);
+        Ok(reply)
+    }
+
+    /// The same, with the stopwatch still running.
+    async fn put_in_force(
+        &self,
+        proposal: Proposal,
+        arrived: Instant,
+        committed: impl FnOnce(Position),
+    ) -> Result<WriteReply, Problem> {
         let mut committed = Some(committed);
         let mut committed_at = arrived;
         let mut pauses = COPY_PAUSES_MS.into_iter();
@@ -183,6 +196,7 @@ impl Api {
         if let Ok(Outcome::Repeated { first }) = outcome {
             self.leases.await_holds(first, (committed_at + HOLDS_TIMEOUT).into()).await;
         }
+        proposal.stopwatch.sessions_closed();
         accept(outcome?, proposal).await?;
         self.metrics.written(arrived.elapsed(), census);
         Ok(in_force(token, census, arrived))
@@ -203,7 +217,7 @@ impl Api {
             committed_at = Instant::now();
             committed(position);
         };
-        let write = self.commit(proposal.clone(), arrived, note).await?;
+        let write = self.put_in_force(proposal.clone(), arrived, note).await?;
         let holds_until = (committed_at + HOLDS_TIMEOUT).into();
         let closed = self.leases.await_holds(write.position, holds_until).await;
         // Through a retry's own position, so that the caller's rights are no older than that.
@@ -234,7 +248,12 @@ impl Api {
             None => reply.with_unknown_holds(),
         };
         let holds = reply.holds.filter(|_| !redacted);
-        Ok(ChangesReply { created: proposal.created(write.position), redacted, holds, ..reply })
+        let created = proposal.created(write.position);
+        let mut timing = self.time(&proposal, arrived, write.position);
+        timing.waited_for.retain(|_| {
+            has_caught_up && self.judge(caller, Need::Nothing).is_ok_and(|it| may_see_fleet(&it))
+        });
+        Ok(ChangesReply { created, redacted, holds, timing: Some(timing), ..reply })
     }
 
     /// A dry run is a question, and even its refusal is an answer. So it needs the right `read`.

@@ -9,7 +9,7 @@ use inforce_rights::Need;
 
 use super::Shared;
 use super::auth::Caller;
-use super::owners::status_for_owner;
+use super::owners::{may_see_fleet, status_for_owner};
 use super::problems::unavailable;
 
 /// See the nodes, the caches, and who is delaying writes
@@ -30,8 +30,7 @@ pub(super) async fn status(State(api): Shared, caller: Caller) -> Result<Json<St
     if rights.operate {
         status.scopes = api.scopes().await;
     }
-    let is_confined = rights.confinement().is_some() && !rights.operate;
-    Ok(Json(if is_confined { status_for_owner(status) } else { status }))
+    Ok(Json(if may_see_fleet(&rights) { status } else { status_for_owner(status) }))
 }
 
 /// See how long changes have waited for the caches in the last two minutes

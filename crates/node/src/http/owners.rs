@@ -79,6 +79,11 @@ impl Ownership {
     }
 }
 
+/// Whether these `rights` let their holder learn the names of servers and relays.
+pub(super) fn may_see_fleet(rights: &Rights) -> bool {
+    rights.confinement().is_none() || rights.operate
+}
+
 /// Whether the cluster works, and nothing of who uses it. Each field is named, so that whoever adds
 /// one must say what an owner gets.
 pub(super) fn status_for_owner(whole: Status) -> Status {
@@ -107,6 +112,7 @@ pub(super) fn status_for_owner(whole: Status) -> Status {
         caches: Vec::new(),
         missing_servers: Vec::new(),
         delaying: Vec::new(),
+        slowest_writes: Vec::new(),
         leases: None,
         upgrade_waits_for: Vec::new(),
         older_servers: Vec::new(),

@@ -4,6 +4,7 @@
 mod fleet;
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use inforce_api::{
     CacheState, LeaseLengths, NodeState, NodeStatus, Outage, Spread, Status, StoppedProvider, Waits,
@@ -81,6 +82,7 @@ impl Api {
                 .filter(|it| it.view.standing == Standing::Delaying)
                 .map(Listed::delay)
                 .collect(),
+            slowest_writes: self.slow_writes.lock().list(Instant::now()),
             version: self.node.credentials.cluster_version(),
             size: Some(rights.size),
             upgrade_waits_for,

@@ -51,6 +51,9 @@ pub(super) struct Note {
 /// What became of one entry. The answer to a submission is a list of these.
 pub(super) type Logged = Result<(Position, Bytes), Unlogged>;
 
+/// How long a submission waited for its turn. It follows that list, except from a node of release 0.3.
+pub(super) type Queued = Duration;
+
 /// Why an entry has no position. Each is the [`WriteError`](super::WriteError) of the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Unlogged {
@@ -85,6 +88,8 @@ pub(super) struct Batch {
     pub(super) commands: Vec<Bytes>,
     attempt: Option<Attempt>,
     answer: oneshot::Sender<Option<Bytes>>,
+    arrived: Instant,
+    queued: Queued,
 }
 
 /// What waits in the scheduler.
@@ -171,7 +176,8 @@ impl Batch {
     pub(super) fn answer(self, outcomes: &[Logged]) {
         let is_for_next =
             outcomes.iter().all(|it| *it == Err(Unlogged::Log(ProposeError::NotApplied)));
-        let encode = || postcard::to_stdvec(outcomes).expect("outcomes are plain data").into();
+        let answer = (outcomes, self.queued);
+        let encode = || postcard::to_stdvec(&answer).expect("outcomes are plain data").into();
         _ = self.answer.send((!is_for_next).then(encode));
     }
 
@@ -265,7 +271,14 @@ impl Driver {
         };
         let demand = note.demand.clone();
         let attempt = note.look.map(|look| Attempt { look, arrived: boottime() });
-        let batch = Batch { note, commands, attempt, answer };
+        let batch = Batch {
+            note,
+            commands,
+            attempt,
+            answer,
+            arrived: Instant::now(),
+            queued: Queued::ZERO,
+        };
         if batch.note.is_staged {
             self.stager.push(batch);
         } else {
@@ -327,7 +340,8 @@ impl Driver {
                 commands.push(entry);
                 Some(Appended::Own(done))
             }
-            Waiting::Submitted(batch) => {
+            Waiting::Submitted(mut batch) => {
+                batch.queued = batch.arrived.elapsed();
                 let held_back = self.holds.hold_back(&batch.commands);
                 let all = (!held_back.contains(&false)).then_some(Unlogged::HeldBack);
                 let no_room = || batch.take_ration(&self.writer).err();

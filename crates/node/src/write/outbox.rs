@@ -24,8 +24,9 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::declines::Declines;
-use super::intake::{Logged, Note, Unlogged};
+use super::intake::{Logged, Note, Queued, Unlogged};
 use super::scheduler::{Demand, LONGEST_WAIT, Lane, PIECE};
+use super::stopwatch::Lap;
 use super::{Proposal, Proposed, WriteError};
 use crate::leases::Leases;
 use crate::pauses::requests::Ticket;
@@ -121,6 +122,7 @@ impl Outbox {
             self.0.filled.notify_one();
         }
         let proposed = outcome.await.unwrap_or(Err(ProposeError::Unknown.into()))?;
+        proposal.stopwatch.committed(proposed.lap);
         self.note(declined(&proposal.command, proposed.position, &proposed.reply)).await?;
         Ok(proposed)
     }
@@ -216,7 +218,9 @@ impl Shared {
 
     /// Submits a batch, and answers its requests: at once, unless they are to wait together.
     async fn send(&self, tray: usize, mut batch: Vec<Request>) {
-        let outcomes = self.ask_leader(tray, &mut batch).await;
+        let mut in_log = Duration::ZERO;
+        let outcomes = self.ask_leader(tray, &mut batch, &mut in_log).await;
+        let lap = Lap { in_log, committed: Instant::now().into_std() };
         let outcomes = outcomes.unwrap_or_else(|why| vec![Err(why); batch.len()]);
         let mut applied = Vec::with_capacity(batch.len());
         for (request, outcome) in batch.into_iter().zip(outcomes) {
@@ -225,20 +229,21 @@ impl Shared {
                     applied.push((request, position, reply));
                 }
                 Ok((position, reply)) => {
-                    _ = request.done.send(Ok(Proposed { position, reply, in_force: None }));
+                    _ = request.done.send(Ok(Proposed { position, reply, in_force: None, lap }));
                 }
                 Err(why) => _ = request.done.send(Err(why.into())),
             }
         }
-        self.see_into_force(applied).await;
+        self.see_into_force(applied, lap).await;
         self.trays.lock()[tray].on_their_way -= 1;
     }
 
-    /// Removes from `batch` what is not to be submitted after all.
+    /// Removes from `batch` what is not to be submitted after all, and says how long the rest was `in_log`.
     async fn ask_leader(
         &self,
         tray: usize,
         batch: &mut Vec<Request>,
+        in_log: &mut Duration,
     ) -> Result<Vec<Logged>, Unlogged> {
         let bytes = batch.iter().map(|it| it.entry.len()).sum::<usize>();
         let caller = batch[0].demand.caller.clone();
@@ -257,10 +262,14 @@ impl Shared {
             };
             let note = postcard::to_stdvec(&note).expect("a note is plain data").into();
             let commands = batch.iter().map(|it| it.entry.clone()).collect();
+            let left = Instant::now();
             let answer = route.submit(Submission { note, commands }).await;
             if let Some(answer) = answer.map_err(Unlogged::Log)? {
                 let unknown = Unlogged::Log(ProposeError::Unknown);
-                return postcard::from_bytes(&answer).map_err(|_| unknown);
+                let (outcomes, rest) = postcard::take_from_bytes(&answer).map_err(|_| unknown)?;
+                let queued: Queued = postcard::from_bytes(rest).unwrap_or_default();
+                *in_log = left.elapsed().saturating_sub(queued);
+                return Ok(outcomes);
             }
         }
     }
@@ -278,12 +287,12 @@ impl Shared {
         }
     }
 
-    async fn see_into_force(&self, applied: Applied) {
+    async fn see_into_force(&self, applied: Applied, lap: Lap) {
         let Some(last) = applied.iter().map(|(_, position, _)| *position).max() else { return };
         let in_force = timeout(WAIT_TOGETHER, self.leases.once_in_force(last)).await;
         let in_force = in_force.ok().and_then(Result::ok);
         for (request, position, reply) in applied {
-            _ = request.done.send(Ok(Proposed { position, reply, in_force }));
+            _ = request.done.send(Ok(Proposed { position, reply, in_force, lap }));
         }
     }
 }

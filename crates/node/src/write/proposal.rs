@@ -15,6 +15,7 @@ use inforce_state::command::{self, Command, FirstSent, MAX_FUEL, MAX_UNSTAGED_BY
 
 use super::Writer;
 use super::scheduler::{Demand, Lane, work_of};
+use super::stopwatch::Stopwatch;
 
 /// A request of more work is no small write.
 const SMALL: usize = 100;
@@ -66,6 +67,7 @@ pub(crate) struct Proposal {
     pub(super) awaits_this_node: bool,
     /// Whether its sender must hear that it has committed before it is in force.
     pub(super) is_watched: bool,
+    pub(crate) stopwatch: Stopwatch,
 }
 
 impl Proposal {
@@ -87,6 +89,7 @@ impl Proposal {
             may_rebind: false,
             awaits_this_node: is_large,
             is_watched: true,
+            stopwatch: Stopwatch::default(),
         }
     }
 

@@ -12,12 +12,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::caches::Caches;
+use super::caches::{CacheRow, Caches};
 use super::holds::Holders;
 use super::link::{Asked, Last, Link, Queue, Subscription};
 use super::turns::Turns;
 use super::upstream::{News, Slot};
 use super::{Clocks, Step, Upstream};
+use crate::late::Lookout;
 use crate::policy::Overrule;
 use crate::policy::pace::{Outlook, Pace};
 use crate::policy::tuning::{LEFT_FOR, RELAY_PROBES_EVERY};
@@ -44,6 +45,7 @@ pub struct Table {
     /// The head's log, or an empty one.
     history: LogPrefix,
     arrivals: Timeline,
+    lookout: Lookout,
     caches: Caches,
     holders: Holders,
     turns: Turns,
@@ -70,6 +72,7 @@ impl Table {
             news: News::default(),
             history: LogPrefix::default(),
             arrivals: Timeline::default(),
+            lookout: Lookout::default(),
             caches: Caches::default(),
             holders: Holders::default(),
             turns: Turns::default(),
@@ -196,6 +199,13 @@ impl Table {
             self.attend(now, link, round);
         }
         self.fill_slot(now.raw);
+        let describe = |row: &CacheRow| (row.key.0, self.slot.digest.round);
+        upstream.note_late(&self.lookout.look(
+            now.raw,
+            &self.caches.book,
+            &self.arrivals,
+            describe,
+        ));
         self.holders.sync(now.raw, self.slot.vouch, round, &mut upstream.roll);
         let is_waited_for = self.caches.book.vouched() < self.history.position();
         let is_counting = is_waited_for && now.raw >= self.counted_at + COUNT_EVERY;

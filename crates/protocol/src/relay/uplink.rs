@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::holding::{GrantorsClock, Held, Unusable};
+use crate::late::LateServers;
 use crate::policy::length::{Distance, Recent};
 use crate::policy::tuning::{LATELY, REDIAL_AFTER, RELAY_PROBES_EVERY};
 use crate::time::usable;
@@ -48,6 +49,8 @@ pub(super) struct Uplink {
     /// The caches in its last report: those registered, and those at home.
     pub(super) counted: (u32, u32),
     pub(super) summarized_at: Option<Moment>,
+    /// The late servers that it has yet to be told of, oldest first.
+    pub(super) untold: LateServers,
     unanswered: VecDeque<Moment>,
     /// When it last granted anything, whether the relay could use that or not.
     pub(super) granted_at: Option<Moment>,

@@ -5,6 +5,7 @@
 //! are waiting, so that all their requests share one request to each node.
 
 mod asking;
+mod naming;
 mod readiness;
 
 use std::cmp::Reverse;

@@ -7,6 +7,7 @@ mod admin;
 mod overload;
 mod picker;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
+pub(crate) use self::admin::Timed;
 use self::admin::{Acknowledged, Admin, Draft};
 pub(crate) use self::overload::Overload;
 use self::picker::Picker;
@@ -57,6 +59,8 @@ pub(crate) struct Writes {
     /// Since the zero of this machine's clock.
     pub began: Duration,
     pub waits: Vec<Wait>,
+    /// With `--trace`, what the receipts said.
+    pub timed: BTreeMap<Position, Timed>,
     pub bursts: Vec<BurstWait>,
     pub overload: Option<Overload>,
     /// As a node showed them, once a second.
@@ -102,7 +106,7 @@ impl Load {
         audience: Arc<dyn Audience>,
         traffic: Traffic,
     ) -> Result<Self> {
-        let admin = Admin::new(connect()?, audience.clone());
+        let admin = Admin::new(connect()?, audience.clone(), size.trace);
         let colleagues = (0..COLLEAGUES).map(|_| Ok(admin.colleague(connect()?)));
         let colleagues = colleagues.collect::<Result<_>>()?;
         let size = size.clone();
@@ -158,7 +162,8 @@ impl Load {
             let bytes = self.traffic.since(before);
             let waits = waits.join().expect("the pacer does not panic")?;
             let leases = leases.join().expect("sampling does not panic");
-            Ok(Writes { began, waits, bursts, overload, leases, bytes })
+            let timed = self.admin.take_timed();
+            Ok(Writes { began, waits, timed, bursts, overload, leases, bytes })
         })
     }
 

@@ -7,6 +7,7 @@ mod loss;
 mod phases;
 mod plot;
 mod text;
+mod timings;
 
 use std::fs;
 use std::path::PathBuf;

@@ -9,10 +9,15 @@ use super::{Route, Target};
 use crate::harness::{Cluster, eventually, http, reply};
 
 /// The fields that tell only how far the log has come, or how long something took.
-const PROGRESS: [&str; 8] = [
+const PROGRESS: [&str; 13] = [
     "position",
     "token",
     "waited_ms",
+    "queue_us",
+    "commit_us",
+    "servers_us",
+    "sessions_us",
+    "receipt_us",
     "committed",
     "in_force",
     "in_force_by",

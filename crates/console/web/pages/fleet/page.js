@@ -9,6 +9,7 @@ import { failure, loading } from "../../ui/loading.js";
 import { nodeList } from "./nodes.js";
 import { serversOf } from "./servers.js";
 import { sitesOf, siteTable } from "./sites.js";
+import { slowestTable } from "./slowest.js";
 import { waitChart } from "./waits.js";
 import { serverWall } from "./wall.js";
 
@@ -45,6 +46,12 @@ async function poll(view, left) {
 function fleetView(liveness) {
   const [trouble, summary, nodes, sites] = [h("div"), h("div.card"), h("div"), h("div")];
   const sitesCard = card("Sites", sites);
+  const slowest = h("div");
+  const slowestCard = card(
+    "Slowest changes",
+    slowest,
+    h("span.muted", "Through this node, in the last 10 minutes"),
+  );
   const [wall, chart] = [serverWall(), waitChart()];
   const element = [
     trouble,
@@ -56,6 +63,7 @@ function fleetView(liveness) {
     ),
     sitesCard,
     card("Servers", wall.element, wall.legend),
+    slowestCard,
   ];
   let isLive;
   const setLive = (live, error) => {
@@ -72,6 +80,8 @@ function fleetView(liveness) {
     const known = sitesOf(status.relays, servers);
     sitesCard.hidden = known.length === 0;
     fill(sites, siteTable(known));
+    slowestCard.hidden = status.slowest_writes.length === 0;
+    fill(slowest, slowestTable(status.slowest_writes));
     wall.show(servers, status.committed);
     chart.show(waits);
   };

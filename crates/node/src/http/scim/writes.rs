@@ -203,6 +203,8 @@ impl Submission<'_> {
                 Ok(Progress::Partial) => {}
                 Ok(Progress::Done(resource)) => {
                     self.api.metrics.written(proposed.elapsed(), census);
+                    proposal.stopwatch.sessions_closed();
+                    self.api.time(&proposal, proposed, position);
                     return Ok(Ok(resource));
                 }
                 Err(error) => return Ok(Err(error)),

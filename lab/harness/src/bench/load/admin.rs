@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use inforce_api::client::Client;
-use inforce_api::{Grant, WriteRequest};
+use inforce_api::{Grant, Phases, WriteReply, WriteRequest};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::bench::board::Toggle;
 use crate::bench::data::Data;
@@ -24,6 +25,16 @@ pub(super) struct Admin {
     client: Client,
     audience: Arc<dyn Audience>,
     flights: Arc<Mutex<Flights>>,
+    /// Only with `--trace`, since reading a whole receipt takes the load longer.
+    timed: Option<Arc<Mutex<BTreeMap<Position, Timed>>>>,
+}
+
+/// A receipt's phases, and the first that it says it waited for.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Timed {
+    pub phases: Phases,
+    pub server: Option<String>,
+    pub relay: Option<String>,
 }
 
 /// A request that is ready to send, so that building it is no part of the wait.
@@ -60,8 +71,28 @@ impl Draft {
 }
 
 impl Admin {
-    pub(super) fn new(client: Client, audience: Arc<dyn Audience>) -> Self {
-        Self { client, audience, flights: Arc::default() }
+    pub(super) fn new(client: Client, audience: Arc<dyn Audience>, is_traced: bool) -> Self {
+        Self { client, audience, flights: Arc::default(), timed: is_traced.then(Arc::default) }
+    }
+
+    /// What the receipts have said since the last call.
+    pub(super) fn take_timed(&self) -> BTreeMap<Position, Timed> {
+        self.timed.as_ref().map(|it| std::mem::take(&mut *it.lock())).unwrap_or_default()
+    }
+
+    async fn write(&self, request: &WriteRequest) -> Result<WriteReply> {
+        let client = self.client.clone().with_timeout(TIMEOUT);
+        let Some(timed) = &self.timed else { return Ok(client.write(request).await?) };
+        let reply = client.write_with_receipt(request).await?;
+        if let Some(timing) = reply.timing {
+            let first = timing.waited_for.into_iter().next();
+            let server = first.as_ref().and_then(|it| it.server).map(|it| it.to_string());
+            let relay = first.map(|it| it.relay);
+            timed
+                .lock()
+                .insert(reply.write.position, Timed { phases: timing.phases, server, relay });
+        }
+        Ok(reply.write)
     }
 
     /// Another administrator, whose requests do not queue behind this one's.
@@ -73,8 +104,7 @@ impl Admin {
     /// be unknown from then on.
     pub(super) async fn send(self, draft: Draft) -> Result<Acknowledged> {
         let flight = self.flights.lock().depart();
-        let client = self.client.clone().with_timeout(TIMEOUT);
-        let reply = client.write(&draft.request).await.context("a change failed")?;
+        let reply = self.write(&draft.request).await.context("a change failed")?;
         let acknowledged = Acknowledged { at: Instant::now(), position: reply.position };
         self.announce(flight, draft, reply.position)?;
         Ok(acknowledged)

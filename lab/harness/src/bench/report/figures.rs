@@ -9,6 +9,7 @@ use serde::Serialize;
 use super::breakdown::{SiteFigures, WorstWaits};
 use super::incident::Incident;
 use super::phases::Phases;
+use super::timings::Timings;
 use crate::bench::histogram::{Histogram, exact_quantile};
 use crate::bench::load::{BurstWait, Writes};
 use crate::bench::scenario::Scenario;
@@ -33,6 +34,7 @@ pub(super) struct Figures {
     pub incident: Option<Incident>,
     pub worst_wait_at: WorstWaits,
     pub phases: Option<Phases>,
+    pub timings: Option<Timings>,
     pub sites: Vec<SiteFigures>,
     pub lines_late_ms: f64,
     /// Over the whole scenario, and as a node showed them each second.
@@ -111,6 +113,7 @@ impl Figures {
             incident: Incident::of(&scenario.faults(size), &writes.waits, &checks.timeline),
             worst_wait_at: WorstWaits::of(&scenario.faults(size), &writes.waits),
             phases: Phases::of(&scenario.faults(size), writes, &checks.traces),
+            timings: Timings::of(writes),
             sites: SiteFigures::all(size, checks),
             lines_late_ms: milliseconds(checks.lines_late),
             leases: overall(&writes.leases),

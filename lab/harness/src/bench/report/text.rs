@@ -20,6 +20,7 @@ impl Display for Table<'_> {
         self.checks(f)?;
         self.sites(f)?;
         self.0.phases.iter().try_for_each(|phases| phases.fmt(f))?;
+        self.0.timings.iter().try_for_each(|timings| timings.fmt(f))?;
         if let Some(incident) = &self.0.incident {
             writeln!(f, "  fault    {incident}")?;
         }
