@@ -5,6 +5,7 @@
 //! the simulation shows by [overruling](Overrule) it at random.
 
 pub(crate) mod beat;
+pub(crate) mod cadence;
 mod delay;
 pub(crate) mod due;
 pub(crate) mod home;

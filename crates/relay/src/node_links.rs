@@ -196,6 +196,9 @@ async fn hear_grants(entry: &Entry<'_>, mut link: Receiver) -> Result<Infallible
         loop {
             match link.receive().await? {
                 FromNode::Grant(grant) => relay.with_upstream(|it, now| it.grant(now, node, grant)),
+                FromNode::PacedGrant(grant, cadence) => {
+                    relay.with_upstream(|it, now| it.grant(now, node, grant.with_cadence(cadence)))
+                }
                 FromNode::Records(records) => {
                     relay.with_upstream(|it, _| it.records(node, records))
                 }

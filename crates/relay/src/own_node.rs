@@ -123,7 +123,10 @@ impl OwnLinks {
 
 fn hear(upstream: &mut Upstream, node: NodeName, survey: &watch::Sender<u64>, message: FromNode) {
     match message {
-        FromNode::Grant(grant) => upstream.grant(boottime(), node, grant),
+        // Within the process, a grant keeps its cadence.
+        FromNode::Grant(grant) | FromNode::PacedGrant(grant, _) => {
+            upstream.grant(boottime(), node, grant);
+        }
         FromNode::Records(records) => upstream.records(node, records),
         FromNode::Survey(number) => _ = survey.send_replace(number),
     }

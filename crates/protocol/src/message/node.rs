@@ -93,6 +93,27 @@ pub enum FromNode {
     Records(Vec<SignedRecord>),
     /// Asks for a list of the relay's caches, for `status`.
     Survey(u64),
+    /// Answers a request, and names the [cadence](Fleet::cadence). From [`Version::FOURTH`] on.
+    PacedGrant(NodeGrant, Duration),
+}
+
+impl FromNode {
+    /// The form in which a link of this `version` carries it.
+    pub fn for_link(self, version: Version) -> Self {
+        match self {
+            Self::Grant(grant) if version >= Version::FOURTH => {
+                Self::PacedGrant(grant, grant.fleet.cadence)
+            }
+            other => other,
+        }
+    }
+}
+
+impl NodeGrant {
+    /// The same, with the `cadence` that has travelled beside it.
+    pub fn with_cadence(self, cadence: Duration) -> Self {
+        Self { fleet: Fleet { cadence, ..self.fleet }, ..self }
+    }
 }
 
 /// A node's answer to a [`RelayRequest`].
@@ -125,6 +146,9 @@ pub struct Fleet {
     pub usual_lease: Duration,
     /// Their rounds begin whenever the wall clock shows a multiple of this.
     pub beat: Duration,
+    /// A relay sends each node one message in this time. It travels [beside](FromNode::PacedGrant) the rest.
+    #[serde(skip)]
+    pub cadence: Duration,
 }
 
 /// A relay's caches in a few numbers, however many they are.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::book::{Book, Row};
 use crate::policy::transit::Transit;
 use crate::policy::tuning::{LATELY, RELAY_PROBES_EVERY, REMEMBER_SILENT};
-use crate::policy::{beat, weighted_median};
+use crate::policy::{beat, cadence, weighted_median};
 use crate::timeline::Timeline;
 use crate::{
     Census, Fleet, Headcount, Incarnation, LogPrefix, Moment, Position, RelayId, RelayView, Seen,
@@ -153,8 +153,11 @@ impl Relays {
         let mut beats =
             Vec::from_iter(self.summaries(now).map(|(_, it)| (it.needed_beat, it.servers)));
         let serving = beats.iter().filter(|&&(_, servers)| servers > 0).count() as u32;
+        let cadence = cadence::of(serving);
         Fleet {
-            beat: beat::agreed(weighted_median(&mut beats).unwrap_or_default(), serving),
+            cadence,
+            // Rounds that are not reported would gain nothing.
+            beat: beat::agreed(weighted_median(&mut beats).unwrap_or_default().max(cadence)),
             caches: self.summaries(now).fold(0, |sum, (_, it)| sum.saturating_add(it.caches)),
             usual_lease: weighted_median(&mut asked).unwrap_or_default(),
         }

@@ -26,9 +26,6 @@ const WIDEST_SPREAD: Duration = Duration::from_millis(14);
 const SPREAD_ALONE: Duration = Duration::from_millis(5);
 const FULL_MACHINE: u32 = 128;
 
-/// Each relay reports to every node in every round. So up to 100 do that about 7,000 times a second.
-const BEAT_FOR_EACH_RELAY: Duration = Duration::from_micros(140);
-
 /// The time within which all threads begin a round. No beat is shorter. It follows the caches that share a
 /// machine, of which there are no more than the fleet has.
 pub(super) fn spread(outlook: &Outlook) -> Duration {
@@ -43,11 +40,10 @@ pub(crate) fn place(relay: Incarnation, thread: usize) -> f64 {
     f64::from((thread as u8).reverse_bits().wrapping_add(relay.0[0])) / 256.0
 }
 
-/// The fleet's beat if the median of so many `relays` `needs` this much. It has 4 significant bits of
-/// milliseconds, so that nodes which have heard slightly different things mostly agree.
-pub(crate) fn agreed(needs: Duration, relays: u32) -> Duration {
-    let for_reports = (BEAT_FOR_EACH_RELAY * relays).min(WIDEST_SPREAD);
-    let ms = needs.max(for_reports).min(LONGEST_ROUND).as_millis() as u64;
+/// The fleet's beat if the median relay `needs` this much. It has 4 significant bits of milliseconds, so
+/// that nodes which have heard slightly different things mostly agree.
+pub(crate) fn agreed(needs: Duration) -> Duration {
+    let ms = needs.min(LONGEST_ROUND).as_millis() as u64;
     let dropped = ms.max(1).ilog2().saturating_sub(3);
     Duration::from_millis(ms >> dropped << dropped)
 }
@@ -117,7 +113,6 @@ mod tests {
 
     #[test]
     fn needs_that_are_close_give_one_beat_and_a_tiny_one_gives_none() {
-        let agreed = |needs| agreed(needs, 3);
         assert_eq!(agreed(MS * 9 / 10), Duration::ZERO);
         assert_eq!(agreed(MS * 10), MS * 10);
         assert_eq!([agreed(MS * 40), agreed(MS * 43)], [MS * 40; 2]);

@@ -34,9 +34,6 @@ const LONGEST_STALL: Duration = Duration::from_millis(40);
 const CROWDED_ROUND: Duration = Duration::from_millis(20);
 const ROUNDS_OF_A_STALL: u32 = 3;
 
-/// So up to 100 relays ask a node no more than 4,000 times a second.
-const RENEWAL_FOR_EACH_RELAY: Duration = Duration::from_micros(250);
-
 /// The lowest or the highest of the values in the last one or two spells that had any.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Recent {
@@ -109,11 +106,11 @@ pub(super) fn needed_by_cache(least: Duration, slack: Duration) -> Duration {
     least.saturating_add(HEARTBEAT / 2 + slack).min(MAX_CACHE_LEASE)
 }
 
-/// How often a relay that trusts its clock renews, as one of about so many `relays`. A long lease gains
-/// little from frequent renewals, and each costs every node two packets.
-pub(crate) fn relay_renews_every(longest: Duration, distance: Duration, relays: u32) -> Duration {
+/// How often a relay that trusts its clock renews. A long lease gains little from frequent renewals, and
+/// they leave some of the `cadence` for a lone write's report.
+pub(crate) fn relay_renews_every(longest: Duration, distance: Duration, cadence: Duration) -> Duration {
     let for_length = (longest + 2 * distance) / 5;
-    for_length.max(RENEWAL_FOR_EACH_RELAY * relays).clamp(HEARTBEAT, SHORTEST_LEASE)
+    for_length.max(cadence * 3 / 2).clamp(HEARTBEAT, SHORTEST_LEASE)
 }
 
 /// What such a relay asks for, so as to grant the `longest` that its caches get until its next renewal has

@@ -30,7 +30,7 @@ pub(crate) struct Outlook {
     pub(crate) fleet: Fleet,
     /// What the relay's operator allows any cache.
     pub(crate) longest_lease: Duration,
-    /// The round trip to the nodes, if the relay makes one for every lease (T9).
+    /// The round trip to the nodes and the wait for it, if the relay makes one for every lease (T9).
     pub(crate) asks_nodes: Option<Duration>,
     /// The longest that the nodes have lately kept the relay waiting.
     pub(crate) nodes_delay: Duration,

@@ -80,6 +80,11 @@ impl Uplink {
         self.is_connected && has_room && now >= self.quiet_until()
     }
 
+    /// Whether it may be holding a write back for a report of `position`.
+    pub(super) fn is_owed(&self, now: Moment, position: Position) -> bool {
+        self.reported < position && now < self.owed_until
+    }
+
     /// A node that is late most likely has a queue, which the messages of all its relays would lengthen. So
     /// after each message the relay says nothing for as long as the node was late by then. The gaps double,
     /// and end with the answer.

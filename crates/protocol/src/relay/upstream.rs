@@ -2,7 +2,8 @@
 //!
 //! It asks the nodes in rounds. A relay that trusts its clock begins one every few milliseconds, and
 //! grants from the time that its leases have left. One that trusts no clock begins a round whenever caches
-//! are waiting, so that all their requests share one request to each node.
+//! are waiting, so that all their requests share one request to each node. Among many relays, both
+//! keep to the nodes' [cadence](crate::policy::cadence).
 
 mod asking;
 mod naming;
@@ -20,7 +21,9 @@ use super::holds::Roll;
 use super::uplink::Uplink;
 use super::{Effect, Settings};
 use crate::holding::Requests;
+use crate::policy::cadence::Spent;
 use crate::policy::source::{Share, Sources};
+use crate::policy::tuning::SHORTEST_LEASE;
 use crate::proof::Basis;
 use crate::roll_call::RollCall;
 use crate::{
@@ -102,6 +105,7 @@ pub struct Upstream {
     requests: Requests,
     /// When the present round began, and the length that its requests ask for.
     round_began: Option<(Moment, Duration)>,
+    spent: Spent,
     reported: Position,
     sources: Sources,
     courier: Courier,
@@ -131,6 +135,7 @@ impl Upstream {
             nodes: BTreeMap::new(),
             requests: Requests::default(),
             round_began: None,
+            spent: Spent::default(),
             reported: Position::ZERO,
             sources: Sources::new(incarnation, settings.own_node),
             courier: Courier::default(),
@@ -259,7 +264,7 @@ impl Upstream {
             uplink.note_log(&head.history);
             // A node that hears no other's relay knows only a part of the fleet.
             if !self.news.backing.is_partial {
-                self.news.fleet = grant.fleet;
+                self.news.fleet = grant.with_cadence(grant.fleet.cadence.min(SHORTEST_LEASE)).fleet;
             }
             self.update_backing(now);
         }

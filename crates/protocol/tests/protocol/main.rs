@@ -1,5 +1,6 @@
 //! The protocol through its public interface. The simulation, in `lab/sim`, does the rest.
 
+mod cadence;
 mod census;
 mod distance;
 mod expiries;

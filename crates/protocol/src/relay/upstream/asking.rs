@@ -6,6 +6,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 
 use super::{Life, Upstream};
+use crate::policy::cadence::CLOSEST_OVERLAP;
 use crate::policy::length::{asked_by_relay, relay_renews_every};
 use crate::policy::tuning::{RELAY_PROBES_EVERY, SHORTEST_LEASE};
 use crate::policy::weighted_median;
@@ -18,9 +19,8 @@ use crate::{Headcount, Moment, RelayRequest, Report, Round, Seen, Summary, ToNod
 /// Renewals that can wait for their turn gather for this long, and share one round.
 const GATHER: Duration = Duration::from_millis(4);
 
-/// Rounds overlap by up to this many to a round trip, but begin no closer than the time that follows.
+/// Rounds overlap by up to this many to a round trip.
 const OVERLAP: u32 = 8;
-const CLOSEST_OVERLAP: Duration = Duration::from_millis(1);
 
 /// A relay that is further than this from the nodes holds leases for the caches that it stands by for.
 /// A nearer one can fetch them when they are needed.
@@ -80,10 +80,11 @@ impl Upstream {
     }
 
     pub(super) fn ask_and_report(&mut self, now: Moment, fresh_nonce: impl FnOnce() -> u64) {
-        if self.next_round_at(now).is_some_and(|at| at <= now) {
+        let may_speak = now >= self.spent.free_at();
+        let mut has_spoken = may_speak && self.next_round_at(now) <= now;
+        if has_spoken {
             self.begin_round(now, fresh_nonce);
         }
-        self.next_tick = self.next_round_at(now).into_iter().fold(self.next_tick, Moment::min);
         let history = self.news.head.as_ref().map(|head| &head.history);
         // A mark that is forgotten would stand for a later position.
         let mark =
@@ -102,7 +103,10 @@ impl Upstream {
             half_have,
             head,
         };
-        let Some((_, length)) = self.round_began else { return };
+        let Some((_, length)) = self.round_began else {
+            self.next_tick = self.next_tick.min(self.spent.free_at());
+            return;
+        };
         let round = self.requests.round();
         for (&node, uplink) in self.nodes.iter_mut().filter(|(_, it)| it.is_connected) {
             if now < uplink.quiet_until() {
@@ -133,9 +137,14 @@ impl Upstream {
                     })
                 }
                 Some(last)
-                    if uplink.reported < applied.position && now < uplink.owed_until
+                    if uplink.is_owed(now, applied.position)
                         || uplink.counted != counted && uplink.is_free(now) =>
                 {
+                    if !may_speak {
+                        self.next_tick = self.next_tick.min(self.spent.free_at());
+                        continue;
+                    }
+                    has_spoken = true;
                     ToNode::Report(report(last))
                 }
                 _ => continue,
@@ -145,6 +154,10 @@ impl Upstream {
             uplink.counted = counted;
             self.effects.push_back(Effect::Tell(node, message));
         }
+        if has_spoken {
+            self.spent.speak(now, self.news.fleet.cadence);
+        }
+        self.next_tick = self.next_tick.min(self.next_round_at(now).max(self.spent.free_at()));
     }
 
     /// T10: the nonce is drawn after the tables have recorded the leases that the round is to back. A
@@ -183,11 +196,8 @@ impl Upstream {
         }
     }
 
-    /// It takes the other relays to have as many caches as itself.
     fn renews_every(&self) -> Duration {
-        let caches: u32 = self.slots.iter().map(|slot| slot.digest.caches).sum();
-        let relays = self.news.fleet.caches / caches.max(1);
-        relay_renews_every(self.longest_needed(), self.news.round_trip, relays)
+        relay_renews_every(self.longest_needed(), self.news.round_trip, self.news.fleet.cadence)
     }
 
     /// How much must be left of `backing`, for it to grant leases of their full length.
@@ -195,8 +205,8 @@ impl Upstream {
         self.longest_needed().min(usable(backing.length) * 3 / 4)
     }
 
-    fn next_round_at(&self, now: Moment) -> Option<Moment> {
-        let Some((began, length)) = self.round_began else { return Some(now) };
+    fn next_round_at(&self, now: Moment) -> Moment {
+        let Some((began, length)) = self.round_began else { return now };
         let number = self.requests.round().number;
         let longest = self.longest_needed();
         let is_renewing = !longest.is_zero();
@@ -206,6 +216,8 @@ impl Upstream {
         let is_urgent = self.slots.iter().any(|slot| slot.urgent > number) || lacks_time;
         let pause = if is_urgent {
             if self.news.backing.round >= number { Duration::ZERO } else { overlap }
+        } else if is_renewing && self.has_paced_report(now) {
+            overlap.min(self.renews_every())
         } else if self.slots.iter().any(|slot| slot.wanted > number)
             && now >= self.news.backing.until
         {
@@ -213,12 +225,18 @@ impl Upstream {
         } else if is_renewing {
             self.renews_every()
         } else {
-            return Some(began + RELAY_PROBES_EVERY);
+            return began + RELAY_PROBES_EVERY;
         };
         let is_free = |node: &_| self.nodes.get(node).is_some_and(|it| it.is_free(now));
         let can_be_backed = self.news.backing.is_partial
             || self.head().is_some_and(|it| it.membership.roster.reached_by_majority(is_free));
-        Some(began + if can_be_backed { pause } else { RELAY_PROBES_EVERY })
+        began + if can_be_backed { pause } else { RELAY_PROBES_EVERY }
+    }
+
+    /// P5: whether a report is about to use up the relay's turn to speak, so that a round had better go along.
+    fn has_paced_report(&self, now: Moment) -> bool {
+        let is_owed = |it: &Uplink| it.is_free(now) && it.is_owed(now, self.reported);
+        !self.news.fleet.cadence.is_zero() && self.nodes.values().any(is_owed)
     }
 
     /// The least that `measure` is for a majority of the roster, among the nodes that have granted lately.
