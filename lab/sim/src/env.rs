@@ -35,6 +35,8 @@ pub(crate) struct Env {
     pub(crate) servers: usize,
     /// What a relay's thread takes to read one link, or to take one step.
     pub(crate) cost: Duration,
+    /// The nodes name this, as if they had many more relays (P5).
+    pub(crate) cadence: Duration,
     /// How many messages the caches have sent.
     pub(crate) requests: u64,
     pub(crate) agenda: Agenda,

@@ -122,6 +122,7 @@ impl<M: Model> World<M> {
             window: plan.window,
             servers: plan.leases.len(),
             cost: Duration::ZERO,
+            cadence: Duration::ZERO,
             requests: 0,
             agenda: Default::default(),
             network: Network::new(plan.leases.len()),
@@ -220,6 +221,8 @@ impl<M: Model> World<M> {
         if plan.scene == Scene::Witnesses {
             self.seat_witnesses();
         }
+        self.env.cadence = Duration::from_millis(self.env.dice.pick(&[0, 0, 0, 7, 25]));
+        self.env.note(format_args!("the cadence is {:?}", self.env.cadence));
         self.begin();
         match plan.scene {
             Scene::Storm | Scene::Holds => self.storm(plan)?,

@@ -170,6 +170,7 @@ impl<L: Ledger> Process<L> {
             let expiry = self.clock.reaches(now + lease.length);
             env.judge.node_granted(env.now, self.id, to, Lease { floor, expiry });
         }
+        let grant = grant.map(|it| it.with_cadence(env.cadence));
         reply(env, self.id, (from, link), message, grant);
         self.vouch(env)
     }

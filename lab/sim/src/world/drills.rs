@@ -41,6 +41,7 @@ impl<M: Model> World<M> {
     pub(super) fn drill(&mut self, drill: Drill) -> Verdict {
         // Nobody is to load again for being a few seconds behind.
         self.env.window = usize::MAX;
+        self.env.cadence = Duration::ZERO;
         self.run_for(FORGOTTEN)?;
         self.become_well(READMISSION)?;
         self.env.weather.write_gap = ms(80);
