@@ -153,11 +153,9 @@ impl Relays {
         let mut beats =
             Vec::from_iter(self.summaries(now).map(|(_, it)| (it.needed_beat, it.servers)));
         let serving = beats.iter().filter(|&&(_, servers)| servers > 0).count() as u32;
-        let cadence = cadence::of(serving);
         Fleet {
-            cadence,
-            // Rounds that are not reported would gain nothing.
-            beat: beat::agreed(weighted_median(&mut beats).unwrap_or_default().max(cadence)),
+            cadence: cadence::of(serving),
+            beat: beat::agreed(weighted_median(&mut beats).unwrap_or_default()),
             caches: self.summaries(now).fold(0, |sum, (_, it)| sum.saturating_add(it.caches)),
             usual_lease: weighted_median(&mut asked).unwrap_or_default(),
         }

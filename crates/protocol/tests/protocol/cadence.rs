@@ -5,7 +5,7 @@ use std::time::Duration;
 use inforce_protocol::cache::Settings;
 use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, Round};
 
-use crate::world::{At, HOP, ONE, World, ms};
+use crate::world::{At, HOP, ONE, PROMPT, World, ms};
 
 /// So many sites, at a round trip of 2 ms from 3 nodes, each with one relay and one cache.
 fn sites(count: usize, trusts_clock: bool) -> World {
@@ -51,7 +51,7 @@ fn a_node_gets_no_more_messages_from_150_relays_than_from_50_however_many_checks
             println!("{relays} {trusts_clock}: {messages} {round:?} {write:?}");
             assert!(messages < 16_500, "{messages} messages a second from {relays} relays");
             assert!(round <= cadence + ms(3), "a check has waited {round:?}");
-            assert!(write <= 2 * cadence + ms(3), "a write has waited {write:?}");
+            assert!(write <= cadence + ms(5), "a write has waited {write:?}");
         }
     }
 }
@@ -62,8 +62,7 @@ fn a_lone_write_does_not_wait_for_the_cadence() {
         let mut world = sites(100, trusts_clock);
         for gap in 40..50 {
             let wait = world.write();
-            println!("{trusts_clock} {wait:?}");
-            assert!(wait <= ms(300), "{wait:?}");
+            assert!(wait <= ms(2) + PROMPT, "{wait:?}");
             world.run(ms(gap));
         }
         assert_eq!(world.longest_lapse(0..100), Duration::ZERO);
