@@ -108,7 +108,11 @@ pub(super) fn needed_by_cache(least: Duration, slack: Duration) -> Duration {
 
 /// How often a relay that trusts its clock renews. A long lease gains little from frequent renewals, and
 /// they leave some of the `cadence` for a lone write's report.
-pub(crate) fn relay_renews_every(longest: Duration, distance: Duration, cadence: Duration) -> Duration {
+pub(crate) fn relay_renews_every(
+    longest: Duration,
+    distance: Duration,
+    cadence: Duration,
+) -> Duration {
     let for_length = (longest + 2 * distance) / 5;
     for_length.max(cadence * 3 / 2).clamp(HEARTBEAT, SHORTEST_LEASE)
 }

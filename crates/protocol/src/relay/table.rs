@@ -184,7 +184,8 @@ impl Table {
         let outlook = Outlook {
             fleet: upstream.news.fleet,
             longest_lease: upstream.settings.longest_lease,
-            asks_nodes: (!self.trusts_clock).then_some(upstream.news.round_trip + upstream.news.fleet.cadence),
+            asks_nodes: (!self.trusts_clock)
+                .then_some(upstream.news.round_trip + upstream.news.fleet.cadence),
             nodes_delay: upstream.news.nodes_delay,
             bulk_upto: upstream.news.bulk_upto,
             neighbours: upstream.neighbours,

@@ -48,7 +48,6 @@ fn a_node_gets_no_more_messages_from_150_relays_than_from_50_however_many_checks
         for relays in [50, 150] {
             let cadence = Duration::from_micros(70) * relays;
             let (messages, round, write) = under_load(&mut sites(relays as usize, trusts_clock));
-            println!("{relays} {trusts_clock}: {messages} {round:?} {write:?}");
             assert!(messages < 16_500, "{messages} messages a second from {relays} relays");
             assert!(round <= cadence + ms(3), "a check has waited {round:?}");
             assert!(write <= cadence + ms(5), "a write has waited {write:?}");
