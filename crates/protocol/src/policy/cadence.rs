@@ -10,8 +10,8 @@ use std::time::Duration;
 use super::tuning::SHORTEST_LEASE;
 use crate::Moment;
 
-/// So up to 350 relays send a node about 14,000 messages a second at most.
-const FOR_EACH_RELAY: Duration = Duration::from_micros(70);
+/// So up to 300 relays send a node about 12,000 messages a second at most.
+const FOR_EACH_RELAY: Duration = Duration::from_micros(83);
 
 /// Rounds overlap no closer than this. A few relays thus keep within the same bound without a cadence.
 pub(crate) const CLOSEST_OVERLAP: Duration = Duration::from_millis(1);

@@ -46,9 +46,9 @@ fn under_load(world: &mut World) -> (u64, Duration, Duration) {
 fn a_node_gets_no_more_messages_from_150_relays_than_from_50_however_many_checks_wait() {
     for trusts_clock in [false, true] {
         for relays in [50, 150] {
-            let cadence = Duration::from_micros(70) * relays;
+            let cadence = Duration::from_micros(83) * relays;
             let (messages, round, write) = under_load(&mut sites(relays as usize, trusts_clock));
-            assert!(messages < 16_500, "{messages} messages a second from {relays} relays");
+            assert!(messages < 14_000, "{messages} messages a second from {relays} relays");
             assert!(round <= cadence + ms(3), "a check has waited {round:?}");
             assert!(write <= cadence + ms(5), "a write has waited {write:?}");
         }

@@ -152,7 +152,7 @@ fn a_large_fleet_has_a_short_beat_unless_its_caches_share_machines() {
     assert!(messages_to_caches(&world) - before <= 2 * 1_200 * 23);
 }
 
-/// That is a report in each 14 ms, a renewal in each 25 and a few summaries.
+/// That is one in each cadence, and a few summaries.
 #[test]
 fn each_of_a_hundred_relays_sends_a_node_under_130_messages_a_second() {
     let mut world = apart(50, 600);
