@@ -21,7 +21,8 @@ const PROMPT: Duration = ms(20);
 impl<M: Model> World<M> {
     /// The longest that a write takes when it waits for nobody.
     pub(super) fn prompt(&self) -> Duration {
-        PROMPT + 2 * self.sites.iter().map(|site| site.distance).max().unwrap_or_default()
+        let distance = self.sites.iter().map(|site| site.distance).max().unwrap_or_default();
+        PROMPT + self.env.cadence + 2 * distance
     }
 
     /// The round trip that each of a server's leases takes, beyond its relay.
@@ -71,7 +72,8 @@ impl<M: Model> World<M> {
         let now = self.env.now;
         let last = self.env.log().last();
         let waits = |it: &Server<M>| {
-            it.waiting_since().is_some_and(|since| now > since + PROMPT + 4 * self.detour(it))
+            let most = PROMPT + self.env.cadence + 4 * self.detour(it);
+            it.waiting_since().is_some_and(|since| now > since + most)
         };
         if self.servers.iter().any(|it| self.has_lapsed(it, Duration::ZERO)) {
             Some("a cache refuses")
