@@ -177,6 +177,22 @@ fn no_cache_returns_to_a_relay_for_as_long_as_that_keeps_stalling() {
     assert_eq!(world.home(0), flaky);
 }
 
+/// The cache shares a starved machine with one of its site's relays, and reaches the other only slowly.
+#[test]
+fn nor_because_that_relay_is_a_few_milliseconds_nearer() {
+    let mut world = World::new(3);
+    let site = [0, 8].map(|round_trip| world.add_site(1, ms(round_trip))[0]);
+    world.add_caches(4, &site);
+    world.settle();
+    for spell in 0..50 {
+        world.freeze([At::Relay(site[0])]);
+        world.run(ms(90));
+        world.release();
+        world.run(ms(200));
+        assert!((0..4).all(|cache| world.home(cache) == site[1]), "after {spell} stalls");
+    }
+}
+
 #[test]
 fn a_cache_is_in_haste_for_2_s_after_a_stall_of_its_own_and_not_after_its_relays() {
     let mut world = fleet_of(Settings::default());

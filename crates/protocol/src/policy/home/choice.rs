@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::contact::NEARBY;
+use super::contact::{NEARBY, PATIENCE};
 use super::{Contact, Homes};
 use crate::{Moment, Readiness};
 
@@ -39,13 +39,16 @@ impl Homes {
     pub(super) fn fitness(&self, now: Moment, relay: &Contact, is_late: bool) -> Fitness {
         let well = self.contacts.iter().filter(|it| it.is_well(now));
         let nearest = well.map(|it| it.distance.get()).min().unwrap_or_default();
+        // A starved machine's network is slow too, and its caches must not take its own relay for the only
+        // near one of their site.
+        let margin = if relay.is_node() { NEARBY } else { PATIENCE };
         Fitness {
             is_silent: relay.is_silent(now),
             ability: relay.readiness.max(Readiness::Reluctant),
             is_late,
             lacks_log: relay.lacks_log,
             is_outside_site: self.lifelines.is_some() && relay.is_node(),
-            is_far: relay.distance.get() > 2 * nearest + NEARBY,
+            is_far: relay.distance.get() > 2 * nearest + margin,
             readiness: relay.readiness,
         }
     }
