@@ -155,9 +155,8 @@ impl Rounds {
     /// If the replica had to be renamed, this returns the incarnation that it was.
     pub(crate) fn watch_host(&mut self, gate: &Gate, replica: &mut Replica) -> Option<Incarnation> {
         let Some((host, watch)) = &mut self.host else {
-            let old = self.witnesses.attend(replica);
-            return old
-                .inspect(|_| tracing::info!("asking for new leases, to trust its witnesses"));
+            self.witnesses.attend(replica);
+            return None;
         };
         gate.set_host_anchor(read_host(&**host, watch));
         let now = boottime();

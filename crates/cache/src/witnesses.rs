@@ -4,18 +4,22 @@
 //! request that they could stamp.
 
 use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
 
 use inforce_index::machine::fresh_nonce;
 use inforce_index::{Gate, boottime};
 use inforce_protocol::cache::Replica;
 use inforce_protocol::proof::{Contact, DATAGRAM_BYTES, Pass, Role};
 use inforce_protocol::witness::{READ_EVERY, WITNESSES, Warrant};
-use inforce_protocol::{Incarnation, Moment, RelayId};
+use inforce_protocol::{Moment, RelayId};
 
 use crate::state::new_incarnation;
 
 /// A stranger who floods a socket keeps a turn for no more datagrams than these.
 const MOST_READ: usize = 8;
+
+/// A machine that is short of CPU time may lose its witnesses several times a second.
+const LOGGED_EVERY: Duration = Duration::from_secs(10);
 
 /// One incarnation's witnesses, each in the place that its warrants give it.
 #[derive(Default)]
@@ -23,7 +27,8 @@ pub(crate) struct Witnesses {
     seats: [Option<Seat>; WITNESSES],
     nonce: u64,
     next_round: Moment,
-    published: Warrant,
+    quiet_until: Moment,
+    published: Option<Warrant>,
 }
 
 struct Seat {
@@ -39,7 +44,11 @@ struct Seat {
 impl Witnesses {
     /// Seats some of the `candidates`, and marks those among the `contacts`. One that stays keeps its
     /// place. Beside a relay of the site that has a steady clock, no witness is needed.
-    pub(crate) fn seat(&mut self, contacts: &mut [(RelayId, Contact)], candidates: &[RelayId]) {
+    ///
+    /// While two machines are seated, no other contact is left. A large fleet always has servers whose
+    /// witnesses are late or out of step, and their datagrams would swamp the nodes. Their rounds do not,
+    /// since a relay asks the nodes once for all its servers.
+    pub(crate) fn seat(&mut self, contacts: &mut Vec<(RelayId, Contact)>, candidates: &[RelayId]) {
         let has_better = contacts.iter().any(|(id, it)| it.is_steady && is_apart(*id));
         let is_fit = |id: &RelayId| !has_better && candidates.contains(id);
         for seat in &mut self.seats {
@@ -57,15 +66,26 @@ impl Witnesses {
             self.seats[nth] = self.seats[nth].take().or_else(|| Seat::new(*id, contact));
             contact.role = Role::Witness(nth as u8);
         }
+        let mut boots = self.seats.iter().flatten().filter_map(|it| it.boot);
+        if boots.next().is_some_and(|first| boots.any(|other| other != first)) {
+            contacts.retain(|(_, it)| matches!(it.role, Role::Witness(_)));
+        }
     }
 
     /// Call it after each batch of events, and before the replica's effects are carried out.
-    /// If the replica had to be renamed, this returns the incarnation that it was.
-    pub(crate) fn attend(&mut self, replica: &mut Replica) -> Option<Incarnation> {
-        self.next_wake()?;
+    pub(crate) fn attend(&mut self, replica: &mut Replica) {
+        if self.next_wake().is_none() {
+            return;
+        }
         let now = boottime();
         (0..WITNESSES).for_each(|nth| self.hear(now, nth, replica));
-        let old = replica.is_new_name_due(now).then(|| replica.rename(now, new_incarnation()));
+        if replica.is_new_name_due(now) {
+            if now >= self.quiet_until {
+                self.quiet_until = now + LOGGED_EVERY;
+                tracing::info!("asking for new leases, to trust its witnesses");
+            }
+            replica.regain_witnesses(now, new_incarnation());
+        }
         if now >= self.next_round {
             self.next_round = now + READ_EVERY;
             self.nonce = fresh_nonce();
@@ -76,7 +96,6 @@ impl Witnesses {
                 seat.is_awaited = true;
             }
         }
-        old
     }
 
     fn hear(&mut self, now: Moment, nth: usize, replica: &mut Replica) {
@@ -105,8 +124,8 @@ impl Witnesses {
 
     /// Call it whenever the replica's effects have been carried out, before anything is sent.
     pub(crate) fn publish(&mut self, gate: &Gate, replica: &Replica) {
-        let warrant = self.next_wake().map(|_| replica.warrant()).unwrap_or_default();
-        if std::mem::replace(&mut self.published, warrant) != warrant {
+        let warrant = replica.warrant();
+        if self.published.replace(warrant) != Some(warrant) {
             gate.set_warrant(warrant);
         }
     }

@@ -4,8 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_faults::{Datagrams, Flow, Line, Network};
+use inforce_index::Reader;
 use inforce_link::{Authority, Credentials, Placement};
-use inforce_protocol::ClockSetting;
+use inforce_protocol::proof::{Contact, Role};
+use inforce_protocol::witness::STEP;
+use inforce_protocol::{ClockSetting, LeaseLength};
 use tokio::time::sleep;
 
 use crate::harness::Answer::{Allow, Deny};
@@ -15,6 +18,10 @@ const RELAYS: [&str; 3] = ["relay-1", "relay-2", "relay-3"];
 
 /// One server and 3 relays, 40 ms from the nodes.
 async fn distant_site(separate_hosts: bool) -> (Cluster, Arc<Network>) {
+    site_with(separate_hosts, None).await
+}
+
+async fn site_with(separate_hosts: bool, lease: Option<LeaseLength>) -> (Cluster, Arc<Network>) {
     let network = Arc::<Network>::default();
     let members = RELAYS.into_iter().chain(["server-1"]).map(String::from);
     network.lay(Line::new(Duration::from_millis(40), None), members);
@@ -27,6 +34,8 @@ async fn distant_site(separate_hosts: bool) -> (Cluster, Arc<Network>) {
         config.router = Some(network.clone());
         config.proxied_relays = true;
         config.server.proxied = true;
+        config.server.lease = lease.or(config.server.lease);
+        config.longest_lease = lease.or(config.longest_lease);
     })
     .await;
     (cluster, network)
@@ -72,6 +81,26 @@ async fn checks_need_no_node_and_go_on_beside_a_frozen_witness_and_after_a_stall
     cluster.server(0).thaw();
     follows_a_grant_and_its_revocation(&cluster, &mut worker).await;
     doctor_comes_to_say(&cluster, "witnesses for the time").await;
+}
+
+/// The lease outlasts each stall by far, so nothing but the loss of the witnesses could refuse a check.
+#[tokio::test]
+async fn checks_that_may_not_wait_are_answered_while_witnesses_are_lost_and_regained() {
+    let (cluster, _network) = site_with(true, Some(LeaseLength::MAX)).await;
+    let mut worker = Worker::without_grace(&cluster.server(0).cache);
+    doctor_comes_to_say(&cluster, "2 of 3 witnesses").await;
+    let region = Reader::open(&cluster.server(0).cache).unwrap();
+    let is_witness = |it: &Contact| matches!(it.role, Role::Witness(_));
+    eventually("no node is asked", async || region.contacts().list.iter().all(is_witness)).await;
+    for _ in 0..3 {
+        cluster.server(0).freeze();
+        sleep(2 * STEP).await;
+        cluster.server(0).thaw();
+        for _ in 0..50 {
+            assert_eq!(worker.check(&reader("ana")).await, Deny);
+        }
+        doctor_comes_to_say(&cluster, "witnesses for the time").await;
+    }
 }
 
 #[tokio::test]

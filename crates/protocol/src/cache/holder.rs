@@ -85,10 +85,18 @@ impl LeaseHolder {
 
     /// Forgets every lease, and those that are on their way.
     pub(super) fn drop_leases(&mut self) {
+        self.retire_leases();
+        self.cover = Cover::default();
+    }
+
+    /// Q5: the same, but the deadline and the round stand that have been published. Where no clock is
+    /// trusted the one proves nothing (K5), and the other rests on a floor and not on a name.
+    pub(super) fn retire_leases(&mut self) {
         self.requests.disown();
         self.partials = Partials::default();
         self.unusable = Unusable::default();
-        self.cover = Cover::default();
+        self.cover = self.published;
+        self.panel.start_afresh();
     }
 
     /// C2: a lease counts from the moment that its own request was `sent`, since the relay's clock may
@@ -102,9 +110,9 @@ impl LeaseHolder {
 
     /// T12: takes in what the partial leases come to at `head`.
     pub(super) fn count_partials(&mut self, head: &Head, trust: ClockTrust) {
-        if let Some((cover, clock)) = self.partials.count(head, trust)
-            && self.cover.extend(cover)
-        {
+        let Some((cover, clock)) = self.partials.count(head, trust) else { return };
+        self.panel.count_deadline(cover.until);
+        if self.cover.extend(cover) {
             self.clock.follow(clock);
         }
     }

@@ -209,6 +209,12 @@ impl Homes {
         self.next_tick = Moment::ZERO;
     }
 
+    /// Q5: no answer to any request so far will count, so each relay is asked anew unless it rests.
+    pub(crate) fn ask_again(&mut self, now: Moment) {
+        self.contacts.iter_mut().for_each(|contact| contact.ask_again(now));
+        self.next_tick = Moment::ZERO;
+    }
+
     /// A dial or a link to `relay` has failed.
     pub(crate) fn note_absent(&mut self, now: Moment, relay: RelayId) {
         self.lifelines.iter_mut().for_each(|lifelines| _ = lifelines.give_up(now, relay));

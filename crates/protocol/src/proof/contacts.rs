@@ -84,11 +84,10 @@ impl Contacts {
         self.list.iter().find(|it| it.role == Role::Witness(nth as u8))
     }
 
-    /// The share of the checks that all can take who would be asked first.
+    /// The share of the checks that all can take who may be asked.
     pub fn thinning(&self) -> Thinning {
         let witnesses = self.list.iter().filter(|it| matches!(it.role, Role::Witness(_)));
-        let of_others = || self.useful().map(|it| it.thinning).max();
-        witnesses.map(|it| it.thinning).max().or_else(of_others).unwrap_or_default()
+        witnesses.chain(self.useful()).map(|it| it.thinning).max().unwrap_or_default()
     }
 
     /// Whether there is nobody whose reply could count.

@@ -149,9 +149,15 @@ impl Table {
         let CacheRequest { incarnation, id, origin, applied, follow, .. } = *request;
         let Some(link) = self.turns.link(index) else { return };
         let known = link.last.filter(|last| last.incarnation == incarnation);
-        // A link speaks for one incarnation.
-        if link.last.is_some() && known.is_none() {
-            return;
+        // A link speaks for one incarnation, until that has left (Q5).
+        if let Some(old) = link.last.filter(|_| known.is_none()) {
+            let about = &mut self.caches.book[old.row].about;
+            if about.left_at.is_none() {
+                return;
+            }
+            about.links -= 1;
+            // T10: those are on record under the old name.
+            link.asked.clear();
         }
         let row =
             known.map_or_else(|| self.caches.enter(link.server, incarnation), |last| last.row);

@@ -21,6 +21,8 @@ pub(crate) struct Panel {
     round: u64,
     nonce: Option<u64>,
     witnesses: [Option<Witness>; WITNESSES],
+    /// By the cache's own clock, the latest end of a usable lease of its present name.
+    until: Moment,
 }
 
 /// An unbroken run of one witness's readings, each in step with the one before.
@@ -120,9 +122,10 @@ impl Panel {
         !self.is_seated() && are_two_machines(answering.map(|it| it.last))
     }
 
-    /// Q5: the cache has dropped its leases, and taken a name that it drew after all readings so far.
-    /// No run that has been undone can have reported under that name.
+    /// Q5: the cache has taken a name that it drew after all readings so far. No run that has been undone
+    /// can have reported under that name, and only its leases count.
     pub(crate) fn start_afresh(&mut self) {
+        self.until = Moment::ZERO;
         for witness in self.witnesses.iter_mut().flatten() {
             witness.doubted_since = None;
             witness.bound = Moment::ZERO;
@@ -140,6 +143,7 @@ impl Panel {
 
     /// Q2: the lease for the request that was `sent` then is usable, and counts for this `long`.
     pub(crate) fn count_lease(&mut self, sent: Moment, long: Duration) {
+        self.count_deadline(sent + long);
         for witness in self.witnesses.iter_mut().flatten() {
             if let Some(stamp) = witness.stamp(sent) {
                 witness.bound = witness.bound.max(stamp + long);
@@ -147,14 +151,24 @@ impl Panel {
         }
     }
 
-    /// What checks may go by, if the cache's own deadline is `until`.
-    pub(crate) fn warrant(&self, until: Moment) -> Warrant {
+    /// Usable leases of the present name last `until` then, by the cache's own clock.
+    pub(crate) fn count_deadline(&mut self, until: Moment) {
+        self.until = self.until.max(until);
+    }
+
+    /// Whether its present name has had a usable lease.
+    pub(crate) fn has_counted(&self) -> bool {
+        self.until != Moment::ZERO
+    }
+
+    /// What checks may go by, if the cache has published this `deadline`.
+    pub(crate) fn warrant(&self, deadline: Moment) -> Warrant {
         let terms = self.witnesses.each_ref().map(|witness| {
             let witness = witness.as_ref().filter(|it| it.doubted_since.is_none())?;
             let Witness { last: noted, bound, wall_clock: (_, wall_clock), .. } = *witness;
             (noted.at < bound).then_some(Terms { noted, bound, wall_clock })
         });
-        Warrant { until, terms }
+        Warrant { until: self.until.min(deadline), terms }
     }
 }
 

@@ -31,6 +31,11 @@ impl Warrant {
     /// Its size in shared memory.
     pub const WORDS: usize = 1 + WITNESSES * TERMS_WORDS;
 
+    /// Q7: whether a lease was running `at` that reading of the machine's own clock.
+    pub fn is_running(&self, at: Moment) -> bool {
+        at < self.until
+    }
+
     /// The witnesses that are worth asking, by their places.
     pub fn witnesses(&self) -> impl Iterator<Item = usize> {
         (0..WITNESSES).filter(|&nth| self.terms[nth].is_some())

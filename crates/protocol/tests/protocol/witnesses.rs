@@ -86,7 +86,7 @@ impl Site {
     fn rename_if_lost(&mut self) {
         if self.is_lost() {
             let name = self.world.new_name();
-            self.world.tell_cache(0, |replica, now| replica.rename(now, name));
+            self.world.tell_cache(0, |replica, now| replica.regain_witnesses(now, name));
         }
     }
 
@@ -240,6 +240,49 @@ fn a_reverted_server_proves_nothing_until_it_has_a_new_name_and_new_leases() {
 }
 
 #[test]
+fn a_new_name_takes_no_new_link_refuses_no_check_and_delays_no_write() {
+    for round_trip in [2, 85, 150].map(ms) {
+        let mut site = Site::new([1, 2, 3], round_trip, Settings::default());
+        let usual = site.world.write();
+        site.world.hold(|_, _, message| matches!(message, Message::Dialed));
+        site.world.longest_lapse([0]);
+        for _ in 0..10 {
+            site.leap(&ALL, STEP);
+            site.round(&ALL);
+            assert!(site.is_lost());
+            site.rename_if_lost();
+            let position = site.world.commit(30);
+            site.rounds(usual + 2 * READ_EVERY, &ALL);
+            assert!(site.world.in_force.position >= position, "{round_trip:?}");
+            site.rounds(round_trip + READ_EVERY, &ALL);
+            assert!(site.is_proved(&ALL), "{round_trip:?}");
+        }
+        assert_eq!(site.world.longest_lapse([0]), Duration::ZERO, "{round_trip:?}");
+        assert_eq!(site.world.views().len(), 1);
+    }
+}
+
+/// The old name has left, so its leases hold no write back. The witnesses may be paused meanwhile.
+#[test]
+fn a_warrant_runs_by_no_lease_of_an_earlier_name() {
+    let mut site = Site::near();
+    site.leap(&ALL, STEP);
+    site.round(&ALL);
+    site.world.hold(|_, to, _| to == CACHE);
+    site.rename_if_lost();
+    site.world.run(ms(5));
+    assert!(site.left() > ms(200) && !site.warrant().is_running(site.world.now));
+    for (_, _, message) in &mut site.world.held {
+        if let Message::FromRelay(FromRelay::Grant(grant)) = message {
+            grant.lease.iter_mut().for_each(|lease| lease.length = ms(50));
+        }
+    }
+    deliver_held(&mut site.world, |_, to, _| to == CACHE);
+    assert!(site.is_proved(&ALL));
+    assert!(site.warrant().testimony(site.world.now + ms(50)).is_none());
+}
+
+#[test]
 fn a_server_that_keeps_losing_its_witnesses_keeps_its_leases_and_takes_few_new_names() {
     let mut site = Site::new([1, 2, 3], ms(85), Settings::default());
     let mut renames = 0;
@@ -260,7 +303,8 @@ fn a_server_that_keeps_losing_its_witnesses_keeps_its_leases_and_takes_few_new_n
 }
 
 #[test]
-fn a_server_that_flaps_with_good_spells_is_back_with_its_witnesses_within_5_s_each_time() {
+fn a_server_that_flaps_with_good_spells_is_back_with_its_witnesses_within_half_a_second_each_time()
+{
     let mut site = Site::new([1, 2, 3], ms(85), Settings::default());
     for _ in 0..10 {
         site.leap(&ALL, STEP);
@@ -270,7 +314,7 @@ fn a_server_that_flaps_with_good_spells_is_back_with_its_witnesses_within_5_s_ea
             if site.world.caches[0].replica.is_new_name_due(site.world.now) {
                 site.rename_if_lost();
             }
-            assert!(site.world.now < lost + ms(5_000));
+            assert!(site.world.now < lost + ms(500));
         }
         site.rounds(ms(200), &ALL);
     }

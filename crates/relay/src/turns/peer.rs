@@ -26,7 +26,7 @@ pub(super) struct Peer {
     pub(super) heard_at: Moment,
     pub(super) allowance: Arc<Allowance>,
     pub(super) recipient: Recipient,
-    /// The one incarnation that its requests may name.
+    /// The one incarnation that its requests may name, until that has left.
     incarnation: Option<Incarnation>,
     /// Messages that have yet to be charged to the allowance, and those that need not be.
     unpaid: u64,
@@ -99,7 +99,10 @@ impl Peer {
             }
             ToRelay::Request(_) if self.incarnation.is_some() => return Err(LinkError::OverLimit),
             ToRelay::Request(request) => *self.incarnation.insert(request.incarnation),
-            ToRelay::Left(incarnation) => incarnation,
+            ToRelay::Left(incarnation) => {
+                self.incarnation.take_if(|it| *it == incarnation);
+                incarnation
+            }
             ToRelay::Holds(_) | ToRelay::Leftover(_) | ToRelay::SessionsEnded => return Ok(()),
         };
         let server = &self.wire.peer_certificate().holder;

@@ -190,11 +190,18 @@ impl<I: Index> Process<I> {
     /// C11, Q5: after a break in the host's clock or the witnesses', it goes on under a new name.
     fn watch_host(&mut self, env: &mut Env, host: &Host) {
         // The real driver carries out every effect before it looks again. This one may be paused first.
-        let is_lost = self.replica.is_new_name_due(host.clock.read(env.now));
+        let now = host.clock.read(env.now);
+        let is_lost = self.replica.is_new_name_due(now);
         if self.old_name.is_none() && (is_lost || self.rounds.has_break(env, host, &self.region)) {
-            env.tally.add(Count::NewNamesForLostWitnesses, is_lost.into());
-            self.incarnation = self.holds.mark(new_incarnation(env, host));
-            self.old_name = Some(self.replica.rename(host.clock.read(env.now), self.incarnation));
+            let new = self.holds.mark(new_incarnation(env, host));
+            self.old_name = Some(std::mem::replace(&mut self.incarnation, new));
+            if is_lost {
+                env.tally.count(Count::NewNamesForLostWitnesses);
+                self.replica.regain_witnesses(now, new);
+                self.region.warrant.set(self.replica.warrant());
+            } else {
+                self.replica.rename(now, new);
+            }
         }
     }
 
@@ -270,7 +277,7 @@ impl<I: Index> Process<I> {
                 if host.has_witnesses {
                     self.region.warrant.set(self.replica.warrant());
                 }
-                if let Some(old) = self.old_name.take() {
+                if let Some(old) = self.old_name.take().filter(|_| !host.has_witnesses) {
                     self.dials
                         .wanted()
                         .for_each(|relay| host.tell(env, relay, ToRelay::Left(host.id, old)));

@@ -14,6 +14,9 @@ const NEAR: Duration = Duration::from_millis(2);
 pub(crate) const NEARER_PROOF: &str = "For proofs within a distant site, give it 3 relays on separate \
     hosts and say so with `inforce setup --separate-hosts`, or one with --clock steady.";
 
+const WITNESSES_DO_NOT_COUNT: &str = "Its witnesses do not count: fewer than 2 answer promptly, they \
+    share a kernel, or the agent has just stalled. The agent's log says more.";
+
 const OPEN_THE_PORT: &str = "Let UDP through to the port that nodes and relays have for links";
 
 /// `has_proved` says whether this process's checks of `region` have completed any proof.
@@ -24,6 +27,8 @@ pub(super) fn examine(region: &Reader, has_proved: bool) -> (Grade, String) {
     let slow = "each check waits for the agent's next lease, which is the slow fallback";
     let (is_cheap, text) = if contacts.voters == 0 {
         (false, format!("{slow}: the agent is of an older release, or has no lease. Upgrade it."))
+    } else if contacts.useful().next().is_none() && !is_witnessed && witnesses.clone().count() > 1 {
+        (false, format!("{slow}. {WITNESSES_DO_NOT_COUNT}"))
     } else if contacts.useful().next().is_none() && !is_witnessed {
         let cause =
             "the agent's datagrams are blocked, or the nodes are down or of an older release";
@@ -50,10 +55,7 @@ pub(super) fn examine(region: &Reader, has_proved: bool) -> (Grade, String) {
         let advice = match witnesses.count() {
             0 if away <= NEAR => "",
             0 => NEARER_PROOF,
-            _ => {
-                "Its witnesses do not count: fewer than 2 answer promptly, they share a kernel, or the \
-                 agent has just stalled. The agent's log says more."
-            }
+            _ => WITNESSES_DO_NOT_COUNT,
         };
         (advice.is_empty(), format!("each check asks {whom}, {away:.1?} away. {advice}"))
     };

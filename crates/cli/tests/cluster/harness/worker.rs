@@ -33,7 +33,7 @@ impl Worker {
     }
 
     /// One that waits for no renewal, since a fixed lease must not lapse at all.
-    pub(super) fn without_grace(cache: &Path) -> Self {
+    pub(crate) fn without_grace(cache: &Path) -> Self {
         Self::start(inforce("check --stdin --wait 0s --cache").arg(cache))
     }
 

@@ -197,6 +197,16 @@ impl Contact {
         self.talk.iter_mut().for_each(|talk| talk.is_hurried = true);
     }
 
+    /// Whatever it has been asked is given up on.
+    pub(super) fn ask_again(&mut self, now: Moment) {
+        let due = now + self.patience();
+        match &mut self.talk {
+            Some(talk) => *talk = Talk { is_hurried: true, pressed: None, due, ..*talk },
+            None if now >= self.rests_until => self.probe_now(),
+            None => {}
+        }
+    }
+
     /// A check waits for its next lease.
     pub(super) fn expect_answer(&mut self, now: Moment) {
         let due = now + self.patience();
