@@ -109,7 +109,7 @@ impl Relay {
             seeds: nodes,
             hub: Mutex::new(Hub::new(upstream, own_node.as_ref())),
             past: Past::new(own_node.as_ref()),
-            responder: Responder::new()?,
+            responder: Responder::new(own_node.is_some())?,
             own_node,
             lender,
             runtimes,

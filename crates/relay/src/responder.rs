@@ -21,12 +21,16 @@ use inforce_protocol::proof::{
     ticket_of,
 };
 use parking_lot::RwLock;
+use rustix::net::sockopt::set_socket_recv_buffer_size;
 
 use crate::Relay;
 
 /// One thread answers over 100,000 requests a second. The others stand in while it is off its core.
 const MOST_THREADS: usize = 4;
 const CORES_A_THREAD: usize = 4;
+
+/// Room for the requests of a stall of about 0.1 s. A late reply costs a check less than a lost one.
+const QUEUE_BYTES: usize = 2 << 20;
 
 /// The passes that a relay has issued, and what it may state.
 pub(crate) struct Responder {
@@ -45,13 +49,13 @@ struct Passes {
 }
 
 impl Responder {
-    pub(crate) fn new() -> io::Result<Self> {
+    pub(crate) fn new(is_in_node: bool) -> io::Result<Self> {
         let basis = ArcSwapOption::empty();
         let passes = RwLock::default();
         Ok(Self {
             basis,
             passes,
-            demand: Demand::new(cores()),
+            demand: if is_in_node { Demand::new(cores()) } else { Demand::apart(cores()) },
             start: fresh_nonce(),
             boot: boot_id()?.into(),
         })
@@ -107,6 +111,8 @@ impl Relay {
                 return Ok(());
             }
         };
+        // The kernel may allow less.
+        _ = set_socket_recv_buffer_size(&socket, QUEUE_BYTES);
         for _ in 0..(cores() / CORES_A_THREAD).clamp(1, MOST_THREADS) {
             let relay = Arc::clone(self);
             let socket = Arc::clone(&socket);

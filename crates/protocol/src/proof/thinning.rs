@@ -26,6 +26,10 @@ const RATE_A_CORE: u64 = 4_000;
 const LEAST_RATE: u64 = 16_000;
 const MOST_RATE: u64 = 128_000;
 
+/// A site's relay takes this many times as much for each core. It has no log to keep up, others stand in
+/// if it is swamped, and each check that it turns away costs it a round, which is dearer than a datagram.
+const TIMES_APART: usize = 4;
+
 /// Only one check in 2^n may ask by datagram. No answer depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Thinning(u8);
@@ -69,7 +73,12 @@ pub struct Demand {
 }
 
 impl Demand {
-    /// For a machine with so many `cores`.
+    /// For a site's relay with so many `cores`.
+    pub fn apart(cores: usize) -> Self {
+        Self::new(cores * TIMES_APART)
+    }
+
+    /// For a node with so many `cores`.
     pub fn new(cores: usize) -> Self {
         let rate = (cores as u64 * RATE_A_CORE).clamp(LEAST_RATE, MOST_RATE);
         let in_use_until = Default::default();
@@ -139,6 +148,15 @@ mod tests {
         let rates = requests_a_second(&[&[2_000_000; 20][..], &[20_000; 40]].concat());
         assert!(rates[2..20].iter().all(|rate| (4_000..32_000).contains(rate)), "{rates:?}");
         assert_eq!(rates.last(), Some(&20_000), "{rates:?}");
+    }
+
+    /// 40,000 checks a second ask two of three, one in six hedges, and 200 agents read the time.
+    #[test]
+    fn a_witness_of_4_cores_takes_a_fiftieth_of_the_largest_fleet() {
+        let demand = Demand::apart(4);
+        let rate = 27_000 + 2_300 + 10_000;
+        let at = |nth| Moment::ZERO + Duration::from_secs(1) * nth / rate;
+        assert!((0..rate).all(|nth| demand.count(at(nth), Thinning::NONE) == Thinning::NONE));
     }
 
     #[test]
