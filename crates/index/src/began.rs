@@ -6,25 +6,30 @@
 //! or else a [proof](crate::proof) that it has asked for after it began. Where datagrams do not get
 //! through, a confirmed round that began after the check did serves instead.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use inforce_protocol::{ClockTrust, Moment, Position};
 
 use crate::error::Damaged;
-use crate::proof::{Progress, Readiness};
+use crate::proof::{Progress, Readiness, warrant};
 use crate::region::header::{Header, LAST_ROUND};
 use crate::{ReadError, Reader, boottime, gate};
 
 /// Later than every deadline.
 const UNKNOWN: Moment = Moment(u64::MAX);
 
-/// How soon a check that waits for a round looks whether its own proof has become good after all. The
-/// gaps then double, or thousands of late workers would take the cores that their answers need.
+/// How soon a check that waits for a round looks whether its own proof has become good after all. Each
+/// further gap is so many times the check's age, or late workers would take the cores that their answers need.
 const LATE_PROOF_POLL: Duration = Duration::from_millis(2);
+const TIMES_AGE: u32 = 3;
 
 /// A check that begins later than this after its request's proof makes its own. So a proof that is
 /// kept by mistake does no lasting harm.
 const SHARED_FOR: Duration = Duration::from_secs(1);
+
+/// A check that has waited this long has taken much of that time from its request.
+const LONG_WAIT: Duration = Duration::from_millis(100);
 
 /// In a binding's words, this marks the round of a check that the host's clock does not cover.
 const NEEDS_PROOF: u64 = 1 << 63;
@@ -63,14 +68,48 @@ impl Proof {
         })
     }
 
-    /// Whether a check that began now in `region` would share it.
-    pub(crate) fn is_good_in(self, region: u64) -> bool {
-        self.0.region == region && boottime() < self.0.since + SHARED_FOR
+    /// Whether it is of the reader's region, and recent enough for a check that begins `at` that time.
+    pub(crate) fn is_good(self, reader: &Reader, at: Moment) -> bool {
+        let Began { region, since, .. } = self.0;
+        region == reader.id && (at < since + SHARED_FOR || reader.reprieve.covers(since, at))
     }
 
     /// What one of its checks starts from, in place of the default.
     pub fn began(self) -> Began {
         self.0
+    }
+}
+
+/// Q7: where no clock is trusted the deadline may outlast the lease (K5), and a write that was
+/// acknowledged in between is in neither the state nor an earlier proof. The warrant has the true end.
+fn has_lease(reader: &Reader, at: Moment) -> bool {
+    warrant::read(&reader.region).is_none_or(|it| it.is_running(at))
+}
+
+/// Q7: the proofs that were good when a long wait began are good for [`SHARED_FOR`] after it. Otherwise a
+/// request that had been kept waiting would go on to make a proof for each of its checks, just when the
+/// machines are overloaded. A proof that is older than that wait gains nothing by it.
+#[derive(Debug, Default)]
+pub(crate) struct Reprieve {
+    wait_began: AtomicU64,
+    wait_ended: AtomicU64,
+}
+
+impl Reprieve {
+    /// The check that `began` is being attempted again.
+    #[cold]
+    pub(crate) fn note_wait(&self, began: &Began) {
+        let now = boottime();
+        if now > began.at + LONG_WAIT {
+            self.wait_began.store(began.at.0, Relaxed);
+            self.wait_ended.store(now.0, Relaxed);
+        }
+    }
+
+    fn covers(&self, since: Moment, at: Moment) -> bool {
+        let [began, ended] =
+            [&self.wait_began, &self.wait_ended].map(|it| Moment(it.load(Relaxed)));
+        began < since + SHARED_FOR && at < ended + SHARED_FOR
     }
 }
 
@@ -99,7 +138,9 @@ impl Began {
         let at = boottime();
         Ok(match anchor.and_then(|(anchor, host)| anchor.correct(at, host.read()?)) {
             Some(by_host) => Self { region, at, at_the_latest: by_host.max(at), since: at, round },
-            None if Proof(*self).is_good_in(region) => Self { at, at_the_latest: UNKNOWN, ..*self },
+            None if Proof(*self).is_good(reader, at) && has_lease(reader, at) => {
+                Self { at, at_the_latest: UNKNOWN, ..*self }
+            }
             None => Self { region, at, at_the_latest: UNKNOWN, since: at, round },
         })
     }
@@ -177,16 +218,20 @@ impl Began {
         } else if self.at_the_latest >= deadline && confirmed <= self.round {
             // At the deadline the round trip becomes a lapse, in which neighbours can be asked.
             let left = deadline.since(boottime());
-            let timeout = if left.is_zero() { timeout } else { left.min(timeout) };
+            let timeout = timeout.min(if left.is_zero() { self.gap() } else { left });
             let timeout = match self.advance(reader, timeout) {
                 Progress::Proved | Progress::UnderWay(_) => return Ok(()),
-                Progress::Stuck => timeout.min(boottime().since(self.at).max(LATE_PROOF_POLL)),
+                Progress::Stuck => timeout.min(self.gap()),
                 Progress::Impossible => timeout,
             };
             self.call_for_round(header)?;
-            header.confirmed().wait(confirmed, timeout);
+            header.confirmed().wait_for(self.round + 1, confirmed, timeout);
         }
         Ok(())
+    }
+
+    fn gap(&self) -> Duration {
+        (TIMES_AGE * boottime().since(self.at)).max(LATE_PROOF_POLL)
     }
 }
 

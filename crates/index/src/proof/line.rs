@@ -26,6 +26,12 @@ const LEAST_SLACK: Duration = Duration::from_micros(250);
 /// several times as much, so a busy machine must not turn to it for a mere wait for a core.
 const LAST_CHANCE: Duration = Duration::from_millis(3);
 
+/// The most that a line adds to both of those, where replies are often late.
+const MOST_LENIENCE: Duration = Duration::from_millis(16);
+
+/// A proof that is on time takes one part in this many off that, so about one in six is late.
+const LENIENCE_FADES: u32 = 8;
+
 /// A stranger who floods the socket keeps a check here for no more datagrams than these at a time.
 const MOST_READ: usize = 64;
 
@@ -40,6 +46,10 @@ pub(super) struct Line {
     /// How many of those were asked before the hedge, once that has been sent.
     before_hedge: Option<usize>,
     hearing: Option<Hearing>,
+    /// It doubles with each proof that `was_late`. Late replies mostly mean busy machines, which hedges and rounds would
+    /// only make busier.
+    lenience: Duration,
+    was_late: bool,
     /// When to hedge, or else to give up.
     pub(super) due: Moment,
 }
@@ -57,7 +67,7 @@ impl Hearing {
     /// Q3: the warrant is read after `drawn`, and before the nonce is.
     fn open(region: &Region, contacts: &Contacts, drawn: Moment, shunned: u64) -> Option<Self> {
         (0..WITNESSES).find_map(|nth| contacts.witness(nth))?;
-        let warrant = warrant::read(region);
+        let warrant = warrant::read(region)?;
         let testimony = warrant.testimony(drawn)?;
         let seated = warrant.witnesses().filter_map(|nth| Some((nth, *contacts.witness(nth)?)));
         let mut witnesses = ArrayVec::<_, WITNESSES>::from_iter(seated);
@@ -83,6 +93,11 @@ impl Line {
         if self.socket.as_ref().is_none_or(|&(_, is_v6)| needs_v6 && !is_v6) {
             self.socket = Some((Arc::new(open(needs_v6)?), needs_v6));
         }
+        self.lenience = match self.was_late {
+            true => (2 * self.lenience + LEAST_SLACK / 4).min(MOST_LENIENCE),
+            false => self.lenience - self.lenience / LENIENCE_FADES,
+        };
+        self.was_late = false;
         let drawn = boottime();
         self.hearing = Hearing::open(region, contacts, drawn, shunned);
         self.nonce = fresh_nonce();
@@ -109,7 +124,7 @@ impl Line {
             self.asked.push((*pass, None));
             longest = longest.max(*round_trip);
         }
-        longest + LEAST_SLACK.max(longest / 4)
+        longest + LEAST_SLACK.max(longest / 4) + self.lenience
     }
 
     /// Reads the replies that have come, and says whether they prove the region's present state.
@@ -125,7 +140,7 @@ impl Line {
                 break;
             }
         }
-        self.is_witnessed(region) || self.has_statement() && self.proves(region) == Some(true)
+        self.is_witnessed(region) || self.statements() > 0 && self.proves(region) == Some(true)
     }
 
     /// Q3: the state that the warrant rests on was published before it, so any present one will do.
@@ -142,8 +157,8 @@ impl Line {
         true
     }
 
-    fn has_statement(&self) -> bool {
-        self.asked.iter().any(|(_, heard)| heard.is_some_and(|it| it.statement.is_some()))
+    fn statements(&self) -> usize {
+        self.asked.iter().filter_map(|(_, heard)| heard.as_ref()?.statement.as_ref()).count()
     }
 
     /// Q6d: the clock, the position and the contacts are read in this order.
@@ -160,6 +175,7 @@ impl Line {
     pub(super) fn hedge_if_due(&mut self, region: &Region) -> bool {
         let now = boottime();
         let is_due = now >= self.due || self.is_answered();
+        self.was_late |= is_due && !self.is_answered();
         if let Some(hearing) = self.hearing.as_mut().filter(|it| is_due && !it.is_hedged) {
             hearing.is_hedged = true;
             let witnesses = hearing.contacts();
@@ -187,10 +203,11 @@ impl Line {
         self.asked.iter().filter_map(|(_, heard)| heard.map(|it| it.thinning)).max()
     }
 
-    /// When to look again if no reply comes. One that has come may become good as the cache catches up.
+    /// When to look again if no reply comes. Those that have come may become good as the cache catches up.
     pub(super) fn next_look(&self) -> Moment {
-        let may_ripen = self.before_hedge.is_some() && self.has_statement();
-        if may_ripen { self.due.min(boottime() + 2 * LEAST_SLACK) } else { self.due }
+        let may_ripen = self.before_hedge.is_some_and(|first| self.statements() >= first);
+        let gap = 2 * LEAST_SLACK + self.lenience;
+        if may_ripen { self.due.min(boottime() + gap) } else { self.due }
     }
 
     pub(super) fn has_heard(&self) -> bool {

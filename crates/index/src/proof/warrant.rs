@@ -37,14 +37,14 @@ pub(crate) fn write(region: &Region, warrant: Warrant) {
 }
 
 /// The second copy is read only while the first is being written, and so before anything is sent that
-/// rests on the change.
-pub(crate) fn read(region: &Region) -> Warrant {
+/// rests on the change. An agent of release 0.3 writes neither.
+pub(crate) fn read(region: &Region) -> Option<Warrant> {
     let read_whole = |(sum, place): (&Word, &[Word])| {
         let sum = sum.acquire();
         let words = std::array::from_fn(|nth| place[nth].get());
         (sum == checksum(region, words)).then(|| Warrant::from_words(words))
     };
-    copies(region).cycle().take(2 * COPIES).find_map(read_whole).unwrap_or_default()
+    copies(region).cycle().take(2 * COPIES).find_map(read_whole)
 }
 
 /// C8: the latest that the nodes' wall clocks may have shown when this process's proofs began. After a

@@ -5,6 +5,7 @@
 use std::fs::{File, Metadata};
 use std::io;
 use std::net::UdpSocket;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::LazyLock;
@@ -96,7 +97,7 @@ pub(crate) fn unforked_mark() -> usize {
     std::process::id() as usize
 }
 
-pub(crate) fn wait(_: &AtomicU32, _: u32, timeout: Duration) {
+pub(crate) fn wait(_: &AtomicU32, _: NonZeroU32, _: u32, timeout: Duration) {
     std::thread::sleep(timeout.min(POLL));
 }
 
@@ -104,7 +105,7 @@ pub(crate) fn await_datagram(_: &UdpSocket, timeout: Duration) {
     std::thread::sleep(timeout.min(POLL));
 }
 
-pub(crate) fn wake(_: &AtomicU32) {}
+pub(crate) fn wake(_: &AtomicU32, _: NonZeroU32) {}
 
 fn unsupported<T>() -> io::Result<T> {
     Err(io::Error::new(io::ErrorKind::Unsupported, OpenError::NotLinux))

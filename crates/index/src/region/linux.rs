@@ -4,6 +4,7 @@ use std::ffi::{OsString, c_int};
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, Read, Write};
 use std::net::UdpSocket;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
@@ -244,8 +245,10 @@ pub(crate) fn unforked_mark() -> usize {
     1
 }
 
-pub(crate) fn wait(word: &AtomicU32, seen: u32, timeout: Duration) {
-    futex::wait(word, futex::Flags::empty(), seen, timeout.try_into().ok().as_ref()).ok();
+pub(crate) fn wait(word: &AtomicU32, kind: NonZeroU32, seen: u32, timeout: Duration) {
+    let end =
+        timeout.try_into().ok().and_then(|it| clock_gettime(ClockId::Monotonic).checked_add(it));
+    futex::wait_bitset(word, futex::Flags::empty(), seen, end.as_ref(), kind).ok();
 }
 
 /// Sleeps until `socket` is readable, or for `timeout`. It may return early.
@@ -253,6 +256,6 @@ pub(crate) fn await_datagram(socket: &UdpSocket, timeout: Duration) {
     poll(&mut [PollFd::new(socket, PollFlags::IN)], timeout.try_into().ok().as_ref()).ok();
 }
 
-pub(crate) fn wake(word: &AtomicU32) {
-    futex::wake(word, futex::Flags::empty(), i32::MAX as u32).ok();
+pub(crate) fn wake(word: &AtomicU32, kinds: NonZeroU32) {
+    futex::wake_bitset(word, futex::Flags::empty(), i32::MAX as u32, kinds).ok();
 }

@@ -18,6 +18,7 @@
 //!
 //! The crate's unit tests replace these atomics with loom's, and keep the orderings as they are.
 
+use std::num::NonZeroU32;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 #[cfg(not(test))]
@@ -61,12 +62,21 @@ impl Word {
     /// Sleeps until some process calls [`wake`](Self::wake), unless the word is no longer `seen`.
     /// It may return early. Waiting needs no write access, and the waker never waits.
     pub(crate) fn wait(&self, seen: u64, timeout: Duration) {
+        self.wait_as(NonZeroU32::MAX, seen, timeout);
+    }
+
+    /// The same, but it sleeps through a [`wake_only`](Self::wake_only) that has none of these bits.
+    pub(crate) fn wait_as(&self, kind: NonZeroU32, seen: u64, timeout: Duration) {
         let [a, b, c, d, ..] = seen.to_ne_bytes();
-        os::wait(self.futex(), u32::from_ne_bytes([a, b, c, d]), timeout);
+        os::wait(self.futex(), kind, u32::from_ne_bytes([a, b, c, d]), timeout);
     }
 
     pub(crate) fn wake(&self) {
-        os::wake(self.futex());
+        self.wake_only(NonZeroU32::MAX);
+    }
+
+    pub(crate) fn wake_only(&self, kinds: NonZeroU32) {
+        os::wake(self.futex(), kinds);
     }
 
     #[expect(unsafe_code, reason = "a futex has 32 bits")]

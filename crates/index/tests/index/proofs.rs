@@ -11,6 +11,7 @@ use inforce_index::{Began, Proof, Question, ReadError, Reader, Writer, boottime}
 use inforce_protocol::proof::{
     Contact, Contacts, DATAGRAM_BYTES, Pass, Reading, Reply, Role, Statement, Thinning, Weight,
 };
+use inforce_protocol::witness::Warrant;
 use inforce_protocol::{Mark, Moment, Origin, Position};
 
 use crate::fork::Child;
@@ -206,6 +207,24 @@ fn a_silent_node_costs_one_hedge_and_is_then_left_out() {
 }
 
 #[test]
+fn a_process_whose_replies_keep_coming_late_hedges_later_and_later() {
+    let (_writer, reader, nodes) = guest(Duration::ZERO);
+    let time_to_hedge = |_| {
+        let start = boottime();
+        let mut began = begin(&reader);
+        while !nodes.iter().all(Node::is_asked) {
+            assert_eq!(finish(&reader, &mut began, Duration::ZERO), UNCONFIRMED);
+        }
+        let took = boottime().since(start);
+        nodes.iter().for_each(|node| _ = node.answer(1));
+        assert_eq!(finish(&reader, &mut began, FAR), Ok(true));
+        took
+    };
+    let times = Vec::from_iter((0..15).map(time_to_hedge));
+    assert!(times[10..].iter().all(|&it| it >= Duration::from_millis(16)), "{times:?}");
+}
+
+#[test]
 fn a_proof_does_not_stand_in_for_a_deadline() {
     let (writer, reader, nodes) = guest(FAR);
     let mut began = begin(&reader);
@@ -284,6 +303,39 @@ fn the_checks_of_a_request_share_a_proof_but_each_needs_a_running_lease() {
     assert_eq!((nodes[0].is_asked(), reader.proofs()), (false, 1));
     writer.gate().set_deadline(boottime());
     assert!(matches!(attempt(&reader, &mut proof.began()), Err(ReadError::Lapsed(_))));
+}
+
+/// The deadline only says that the cache is well, and writes no longer wait for it.
+#[test]
+fn a_check_shares_no_proof_once_the_lease_behind_the_deadline_has_ended() {
+    let (writer, reader, nodes) = guest(FAR);
+    let proof = reader.prove();
+    nodes[..2].iter().for_each(|node| _ = node.answer(1));
+    for (until, outcome) in [(boottime() + FAR, Ok(true)), (boottime(), UNCONFIRMED)] {
+        let mut words = [0; Warrant::WORDS];
+        words[0] = until.0;
+        writer.gate().set_warrant(Warrant::from_words(words));
+        assert_eq!(attempt(&reader, &mut proof.began()), outcome);
+    }
+}
+
+#[test]
+fn a_request_whose_proof_was_slow_makes_no_other_and_an_older_handle_gains_nothing() {
+    let (_writer, reader, nodes) = guest(FAR);
+    let kept = reader.prove();
+    nodes[..2].iter().for_each(|node| _ = node.answer(1));
+    assert_eq!(attempt(&reader, &mut kept.began()), Ok(true));
+    thread::sleep(Duration::from_secs(1));
+    let proof = reader.prove();
+    let mut first = proof.began();
+    assert_eq!(finish(&reader, &mut first, Duration::from_millis(1_100)), UNCONFIRMED);
+    nodes[..2].iter().for_each(|node| _ = node.answer(1));
+    assert_eq!(finish(&reader, &mut first, FAR), Ok(true));
+    assert!((0..40).all(|_| attempt(&reader, &mut proof.began()) == Ok(true)));
+    assert!(!nodes.iter().any(Node::is_asked));
+    assert_eq!(attempt(&reader, &mut kept.began()), UNCONFIRMED);
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(attempt(&reader, &mut proof.began()), UNCONFIRMED);
 }
 
 #[test]

@@ -83,6 +83,37 @@ fn a_round_of_one_region_counts_for_nothing_in_the_next() {
     assert_eq!(attempt(&cache, &mut began), Ok(true));
 }
 
+/// A wake-up costs more than a hundred checks, and an overloaded server may have thousands that wait.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_check_that_waits_long_for_its_round_sleeps_through_the_earlier_ones() {
+    let sleeps = || {
+        let status = std::fs::read_to_string("/proc/thread-self/status").unwrap();
+        let count = status.lines().find_map(|it| it.strip_prefix("voluntary_ctxt_switches:"));
+        count.unwrap().trim().parse::<u128>().unwrap()
+    };
+    let (path, _directory) = temp_path();
+    let writer = guest(&path, &MachineClock::Untrusted);
+    let gate = writer.gate();
+    let cache = Cache::open(&path);
+    gate.begin_round(30);
+    let mut began = Began::default();
+    assert_eq!(attempt(&cache, &mut began), UNCONFIRMED);
+    let agent = thread::spawn(move || {
+        gate.begin_round(31);
+        for round in 1..=31 {
+            thread::sleep(30 * MS);
+            gate.set_confirmed(round);
+        }
+    });
+    let start = boottime();
+    let before = sleeps();
+    cache.conclude(&[], &mut [], Demand::default(), &mut began).unwrap();
+    let allowed = 8 + boottime().since(start).as_millis() / 250;
+    assert!(sleeps() - before <= allowed, "{} wake-ups", sleeps() - before);
+    agent.join().unwrap();
+}
+
 struct Unwanted;
 
 impl Neighbour for Unwanted {

@@ -2,7 +2,6 @@
 
 use inforce_index::{Edge, Expiry, Id};
 use inforce_protocol::WallTime;
-use inforce_protocol::witness::Warrant;
 
 use super::*;
 
