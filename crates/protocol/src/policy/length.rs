@@ -31,7 +31,7 @@ const TIMES_QUEUEING: u32 = 4;
 const LONGEST_STALL: Duration = Duration::from_millis(40);
 
 /// A longer round means that machines are crowded, and that any of them may stall for several rounds.
-const CROWDED_ROUND: Duration = Duration::from_millis(20);
+pub(super) const CROWDED_ROUND: Duration = Duration::from_millis(20);
 const ROUNDS_OF_A_STALL: u32 = 3;
 
 /// The lowest or the highest of the values in the last one or two spells that had any.

@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use super::beat::place;
 use super::due::Due;
-use super::length::{Lengths, Recent, distance_of_cache, needed_by_cache};
+use super::length::{CROWDED_ROUND, Lengths, Recent, distance_of_cache, needed_by_cache};
 use super::pacer::{FEW_CACHES, LONGEST_ROUND, Pacer};
-use super::tuning::{HEARTBEAT, LATELY, REVIEW_EVERY};
+use super::tuning::{HEARTBEAT, LATELY, LONGEST_WITH_TIME_HELD, REVIEW_EVERY};
 use super::{rank, weighted_median};
 use crate::{CacheName, Fleet, Health, Incarnation, MAX_CACHE_LEASE, Moment, Position};
 
@@ -309,6 +309,23 @@ impl Pace {
     /// How long after a lease of this `length` the next is due.
     pub(crate) fn next_turn(&self, length: Duration, is_fixed: bool) -> Duration {
         self.lengths.next_turn(length, is_fixed)
+    }
+
+    /// T7: how much of the time for which its request was `held` a cache will not count, in a lease of this
+    /// `length`. No write need wait for that. A little stays, which shows the cache that the relay has a clock.
+    pub(crate) fn uncounted(&self, length: Duration, held: Duration, health: Health) -> Duration {
+        let limit = LONGEST_WITH_TIME_HELD + health.clock.allowance();
+        let most =
+            if health.has_fixed_lease { Duration::ZERO } else { self.cycle().min(length / 2) };
+        (length + held).saturating_sub(limit).min(held - held / 64).min(most)
+    }
+
+    /// When a cache may next have a turn out of order. Checks that need rounds would ask for those without
+    /// pause, and keep a crowded machine full however long its rounds were. From twice the crowded round on,
+    /// the next regular turn comes first.
+    pub(crate) fn urgent_at(&self, follower: &Follower) -> Moment {
+        let round = self.round();
+        follower.turn_at + (2 * round.saturating_sub(CROWDED_ROUND)).min(round * 5 / 4)
     }
 
     /// When a cache may be sent more ranges, which is once in a beat, and only once it has reported the

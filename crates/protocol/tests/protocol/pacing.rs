@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use inforce_protocol::GRACE_PERIOD;
+use inforce_protocol::{GRACE_PERIOD, Round};
 
-use crate::world::{At, BURST, World, ms};
+use crate::world::{At, BURST, ONE, World, ms};
 
 const fn micros(microseconds: u64) -> Duration {
     Duration::from_micros(microseconds)
@@ -68,6 +68,49 @@ fn the_leases_of_a_crowd_outlast_a_stall_of_two_rounds() {
     (0..400).for_each(|cache| world.release_member(At::Cache(cache)));
     world.keep_writing(ms(2), ms(500));
     assert_eq!(world.longest_lapse(0..400), Duration::ZERO);
+}
+
+#[test]
+fn a_write_waits_for_a_frozen_cache_of_a_crowd_little_longer_than_that_could_answer() {
+    let (mut world, relay) = one_relay(micros(18));
+    world.relays[relay].cost.0 = micros(250);
+    world.keep_writing(ms(2), ms(3_000));
+    // It answers one more turn, but is not heard.
+    world.hold(|from, to, _| {
+        from == At::Cache(0) || matches!((from, to), (At::Relay(0..3), At::Cache(_)))
+    });
+    let lease = world.caches[0].replica.lease();
+    for _ in 0..lease.as_millis() / 4 {
+        world.commit(ONE);
+        world.run(ms(2));
+    }
+    world.write();
+    let needless = world.now.since(world.caches[0].deadline);
+    assert!(needless < lease / 6, "{needless:?} of {lease:?}");
+}
+
+#[test]
+fn checks_that_need_rounds_without_pause_do_not_keep_a_crowded_relay_full() {
+    let (mut world, relay) = one_relay(micros(18));
+    world.relays[relay].cost.0 = micros(100);
+    let mut rounds = [(0, world.now); 400];
+    let mut longest = Duration::ZERO;
+    let mut writes = Vec::new();
+    for step in 0..2_000 {
+        for (cache, (number, began)) in rounds.iter_mut().enumerate() {
+            longest = longest.max(world.now.since(*began));
+            if world.caches[cache].confirmed >= *number {
+                (*number, *began) = (*number + 1, world.now);
+                let round = Round { number: *number, nonce: *number };
+                world.tell_cache(cache, |replica, now| replica.begin_round(now, round, true));
+            }
+        }
+        writes.extend(Some(world.commit(ONE)).filter(|_| step >= 1_500));
+        world.run(ms(2));
+    }
+    let wait = writes.into_iter().map(|it| world.wait_for(it)).max().unwrap();
+    let sweep = micros(100) * 400;
+    assert!(wait < 3 * sweep && longest < 4 * sweep, "writes wait {wait:?}, checks {longest:?}");
 }
 
 #[test]

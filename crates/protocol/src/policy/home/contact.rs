@@ -376,7 +376,8 @@ impl Contact {
             self.probe_at = self.probe_at.min(self.doubt_at(due));
         }
         let talk = self.talk.as_mut()?;
-        let length = length.saturating_sub(grant.held);
+        // T7: it counts a long lease from its request, and the relay then adds next to nothing.
+        let length = length.saturating_sub(if self.is_timed { grant.added } else { grant.held });
         talk.pressed.take_if(|(pressed_at, _)| *pressed_at <= sent);
         talk.is_owed |= !is_streaming;
         talk.due = due;

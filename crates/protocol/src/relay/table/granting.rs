@@ -95,9 +95,9 @@ impl Table {
         let backed = || synced().filter(|it| backing.backs(now.boot, it.round));
         let is_unbacked = backed().count() < synced().count();
         let rests_until = self.pace.rests_until(now.raw, &link.follower, link.has_lapsed());
-        let is_urgent = backed().any(Asked::is_urgent) && rests_until <= now.raw;
-        let due_at =
-            |it: &Asked| if it.is_urgent() { Moment::ZERO } else { link.follower.renew_at };
+        let urgent_at = self.pace.urgent_at(&link.follower);
+        let is_urgent = backed().any(Asked::is_urgent) && rests_until.max(urgent_at) <= now.raw;
+        let due_at = |it: &Asked| if it.is_urgent() { urgent_at } else { link.follower.renew_at };
         let renewal_at =
             backed().map(due_at).min().filter(|_| !is_urgent).map(|at| at.max(rests_until));
         let lacking = link.subscription.as_ref().filter(|it| it.offered < end);
@@ -175,12 +175,15 @@ impl Table {
         let backing = self.news.backing;
         let mut floor = self.floor(now.raw, asked.floor);
         let is_timed = now.boot < backing.until;
-        let added = if is_timed { now.raw.since(asked.arrived) } else { Duration::ZERO };
+        let mut added = Duration::ZERO;
         let (length, from_now) = if is_timed {
             // T1, and then T7.
             let most = asked.length.min(backing.until.since(now.boot));
-            let from_now = self.caches.book.record(now.raw, last.row, floor, most);
-            (added + from_now, from_now.saturating_sub(asked.health.clock.allowance()))
+            let held = now.raw.since(asked.arrived);
+            let uncounted = self.pace.uncounted(most, held, asked.health);
+            let from_now = self.caches.book.record(now.raw, last.row, floor, most - uncounted);
+            added = held - uncounted;
+            (held + from_now, (from_now + uncounted).saturating_sub(asked.health.clock.allowance()))
         } else {
             assert!(
                 asked.round <= backing.round,
