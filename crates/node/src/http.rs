@@ -33,6 +33,7 @@ mod scim;
 mod server_scopes;
 mod service_accounts;
 mod slow_writes;
+mod spans;
 mod status;
 mod stores;
 mod survey;
@@ -66,6 +67,8 @@ pub use self::oidc::{BadProvider, Provider, ProviderConfig};
 use self::request_log::RequestLog;
 pub use self::service_accounts::{BadAccounts, ServiceAccounts};
 use self::slow_writes::SharedSlowWrites;
+use self::spans::Parent;
+pub use self::spans::Spans;
 use self::survey::LastSurvey;
 use self::token_expiry::TokenExpiry;
 use crate::leases::Leases;
@@ -111,6 +114,7 @@ struct Api {
     read_ahead: openfga::ReadAhead,
     metrics: Metrics,
     slow_writes: SharedSlowWrites,
+    spans: Option<Spans>,
     token_expiry: TokenExpiry,
     request_log: Option<RequestLog>,
     arrivals: Arc<Arrivals>,
@@ -129,7 +133,13 @@ type Shared = State<Arc<Api>>;
 struct Document;
 
 /// Serves the API of `node`, and the `console`, until the future is dropped.
-pub async fn serve(listener: Listener, node: Node, access: Access, console: Router) -> Infallible {
+pub async fn serve(
+    listener: Listener,
+    node: Node,
+    access: Access,
+    spans: Option<Spans>,
+    console: Router,
+) -> Infallible {
     let api = Arc::new(Api {
         leases: node.reader.leases.clone(),
         peers: node.reader.peers.clone(),
@@ -154,6 +164,7 @@ pub async fn serve(listener: Listener, node: Node, access: Access, console: Rout
         read_ahead: openfga::ReadAhead::default(),
         metrics: Metrics::new(),
         slow_writes: SharedSlowWrites::default(),
+        spans,
         token_expiry: TokenExpiry::default(),
     });
     tokio::spawn(api.arrivals.clone().run());
@@ -183,6 +194,7 @@ async fn front<F: Future<Output = Response>>(
     next: impl FnOnce(Request) -> F,
 ) -> Response {
     let ticket = arrivals::issue_ticket(&request);
+    let parent = Parent::of(request.headers());
     let route = async |request| {
         if unfollowed::is_followed(api) {
             return next(request).await;
@@ -195,7 +207,7 @@ async fn front<F: Future<Output = Response>>(
             None => route(request).await,
         }
     };
-    let mut reply = with_ticket(ticket, handle).await;
+    let mut reply = with_ticket(ticket, parent.around(handle)).await;
     api.metrics.replied(reply.status());
     if api.leases.is_slow() {
         reply.headers_mut().insert(SLOW_HEADER, HeaderValue::from_static("1"));

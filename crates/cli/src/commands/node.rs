@@ -9,7 +9,7 @@ use anyhow::Result;
 use inforce_console::{OidcClient, Settings};
 use inforce_http::{Endpoint, Listener, Secret};
 use inforce_link::NodeAddress;
-use inforce_node::http::{self, Access, Provider, ProviderConfig, ServiceAccounts};
+use inforce_node::http::{self, Access, Provider, ProviderConfig, ServiceAccounts, Spans};
 use inforce_node::{Config, Node};
 use rustix::fs::Mode;
 use tokio::time::timeout;
@@ -151,11 +151,14 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     // The log's library makes its files by the umask, and they hold names.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let niceness = rustix::process::getpriority_process(None)?;
+    // Before the priority is raised, so that the exporter's threads give way to the node's.
+    let spans = Spans::from_env();
     go_first();
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
-    let ended = runtime.block_on(serve(args));
+    let ended = runtime.block_on(serve(args, spans.clone()));
+    spans.into_iter().for_each(Spans::finish);
     inforce_worker::flush_decision_logs();
     // Whatever is still running is cut short as a crash would, which the log is built for.
     std::mem::forget(runtime);
@@ -181,7 +184,7 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The log notes that this stop is no crash (S1), unless its disk hangs.
 const STOP_TIMEOUT: Duration = Duration::from_millis(500);
 
-async fn serve(args: Args) -> Result<Ending> {
+async fn serve(args: Args, spans: Option<Spans>) -> Result<Ending> {
     let Args {
         member, data, listen, peers, routes, snapshot_every, http, https, admission, ..
     } = args;
@@ -213,7 +216,7 @@ async fn serve(args: Args) -> Result<Ending> {
     let node = Node::start(config)?;
     tracing::info!(node = %node.name(), %listen, %http, "the node has started");
     // On a thread of its own, which answers probes while the runtime is busy with a burst.
-    let serving = http::serve(listener, node.clone(), access, console);
+    let serving = http::serve(listener, node.clone(), access, spans, console);
     let runtime = tokio::runtime::Handle::current();
     std::thread::Builder::new()
         .name("http-lobby".into())

@@ -1,5 +1,8 @@
 //! A slow write says where its time went, and whom it waited for.
 
+mod spans;
+
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use inforce_api::{ChangesReply, Timing, WriteRequest};
@@ -107,7 +110,7 @@ async fn behind_a_relay_a_frozen_agent_is_named_and_so_is_a_frozen_relay() {
     assert_eq!((&*name, site.as_deref()), ("server-2", Some("site-1")));
     assert!(relay.starts_with("relay-"), "{timing:?}");
 
-    let frozen = std::cell::RefCell::new(String::new());
+    let frozen = RefCell::new(String::new());
     let home = async || {
         eventually("the server uses its site's relays", is_in_site).await;
         let name = home_of(&cluster, "server-2").await;

@@ -22,6 +22,7 @@ use tokio::time::sleep;
 use super::age::Sent;
 use super::auth::Caller;
 use super::origin::SameHistory;
+use super::spans::Parent;
 use super::{Api, Shared};
 use crate::pauses::requests::{Ticket, with_ticket};
 
@@ -63,11 +64,12 @@ pub(super) async fn follow(
         let api = api.clone();
         let caller = caller.clone();
         let charge = Charge::current();
-        with_ticket(Ticket::current(), async move {
+        let write = async move {
             let _charge = charge;
             let committed = |at| _ = committed.send_replace(Some(at));
             api.commit_with_receipt(&caller, proposal, arrived, committed).await
-        })
+        };
+        with_ticket(Ticket::current(), Parent::current().around(write))
     });
     let progress = ProgressStream { api, caller, write, position };
     let lines = stream::unfold(Some(progress), async |progress: Option<ProgressStream>| {

@@ -11,6 +11,7 @@ use inforce_protocol::Position;
 use parking_lot::Mutex;
 
 use super::Api;
+use super::spans::Parent;
 use crate::write::Proposal;
 
 /// A quicker write is neither kept nor logged. Waiting out the shortest lease takes this long.
@@ -66,6 +67,9 @@ impl Api {
     /// Ends the timing of a write that `arrived` then, and is about to be answered with `position`.
     pub(super) fn time(&self, proposal: &Proposal, arrived: Instant, position: Position) -> Timing {
         let timing = proposal.stopwatch.stop(arrived);
+        if let Some(spans) = &self.spans {
+            spans.export(self.node.name().as_str(), position, &timing);
+        }
         let waited = Duration::from_micros(timing.phases.total_us());
         if waited < KEPT_FROM {
             return timing;
@@ -90,6 +94,7 @@ impl Api {
                 sessions_us = phases.sessions_us,
                 receipt_us = phases.receipt_us,
                 waited_for = write.timing.causes(),
+                trace_id = Parent::current().trace_id(),
                 unlogged,
                 "a write was slow"
             );

@@ -91,7 +91,7 @@ async fn so_does_the_breaking_of_the_glass() {
         early.is_err() && asked.await.starts_with("HTTP/1.1 403")
     };
     tokio::select! {
-        never = serve(listener, node.clone(), access, axum::Router::new()) => match never {},
+        never = serve(listener, node.clone(), access, None, axum::Router::new()) => match never {},
         () = eventually(is_judged_only_afterwards) => {}
     }
     cluster.stop().await;
