@@ -110,7 +110,7 @@ def plain(value):
     if not isinstance(value, dict):
         return value
     spelt = {key.lower().replace("_", ""): plain(it) for key, it in value.items() if it}
-    varying = {"position", "token", "waitedms", "caches", "fenced"}
+    varying = {"position", "token", "waitedms", "timing", "caches", "fenced"}
     return {key: it for key, it in spelt.items() if key not in varying}
 
 
