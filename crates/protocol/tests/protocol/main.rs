@@ -9,6 +9,7 @@ mod garbage;
 mod histories;
 mod holds;
 mod hostile;
+mod late;
 mod moves;
 mod pacing;
 mod races;

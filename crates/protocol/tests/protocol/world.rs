@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use inforce_protocol::cache::{self, Replica};
-use inforce_protocol::node::{Collector, Grantor, InForce, OwnHistory};
+use inforce_protocol::node::{Collector, Grantor, InForce, Lateness, OwnHistory};
 use inforce_protocol::relay::{self, Table, Upstream};
 use inforce_protocol::{
     Author, CacheName, CacheView, DEFAULT_LONGEST_LEASE, FoundingRecord, Foundings, FromFeeder,
@@ -167,6 +167,9 @@ pub(crate) struct World {
     pub(crate) received: BTreeMap<At, u64>,
     /// How often each member has dialed each other.
     pub(crate) dials: BTreeMap<(At, At), u64>,
+    /// What the first node knows of who was late, and how many messages have told it.
+    pub(crate) lateness: Lateness,
+    pub(crate) messages_with_names: u64,
     /// Whether a stale answer fails the test.
     pub(crate) is_judged: bool,
     settings: relay::Settings,
@@ -205,6 +208,8 @@ impl World {
             held: Vec::new(),
             received: BTreeMap::new(),
             dials: BTreeMap::new(),
+            lateness: Lateness::default(),
+            messages_with_names: 0,
             is_judged: true,
             settings: relay::Settings { own_node: None, trusts_clock, longest_lease, tables: 1 },
             rosters,

@@ -116,6 +116,9 @@ impl World {
             _ => {
                 self.learn(number);
                 self.nodes[number].grantor.survey(now);
+                if number == 0 {
+                    self.lateness.note_relays(now, &self.nodes[0].grantor.late_relays(now));
+                }
             }
         }
         if let Some(vouch) = self.nodes[number].grantor.vouch(now) {
@@ -127,6 +130,15 @@ impl World {
         }
         let expiry = self.nodes[number].grantor.next_vouch_by_time(now);
         self.wake(here, expiry.into_iter().fold(now + SURVEY_EVERY, Moment::min));
+    }
+
+    /// They arrive at once, where they would ride on the `message`.
+    fn pass_names_on(&mut self, from: usize, node: NodeName, message: &ToNode) {
+        let Some(late) = self.relays[from].upstream.names_after(node, message) else { return };
+        let id = self.relays[from].id;
+        let site = matches!(id, RelayId::Apart(_)).then(|| self.site_of(from).parse().unwrap());
+        self.lateness.note_servers(self.now, (site, id), &late);
+        self.messages_with_names += 1;
     }
 
     fn site_of(&self, relay: usize) -> String {
@@ -230,6 +242,9 @@ impl World {
             while let Some(effect) = self.relays[number].upstream.next_effect() {
                 match effect {
                     Effect::Tell(node, message) => {
+                        if at_node(node) == At::Node(0) {
+                            self.pass_names_on(number, node, &message);
+                        }
                         self.send(here, at_node(node), Message::ToNode(message))
                     }
                     Effect::Feed(node, message) => {
