@@ -16,7 +16,7 @@ pub struct Timing {
     /// How long each phase took.
     #[serde(flatten)]
     pub phases: Phases,
-    /// Up to 4 servers or relays that it waited for, the longest first. A wait of under 40 ms may have
+    /// Up to 4 servers or relays that it waited for, the longest first. A short wait may have
     /// no name. Whoever may see only their own stores is told none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waited_for: Vec<WaitedFor>,
