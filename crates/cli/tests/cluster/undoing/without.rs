@@ -136,6 +136,8 @@ async fn a_release_waits_for_the_later_requests_that_an_undo_has_dropped_or_misd
     let rename = cluster.last_request().await;
     let misdirected = scene.write(&[json!(reader("bo.berg").revoke())]).await;
     cluster.wait_for_archive().await;
+    // It would back the restored cluster up, which the audit trail records too.
+    scene.archiver.kill();
     let beyond = Position(misdirected.0 + 1_000_000);
     for (position, why) in [(Position(1), "use an earlier one"), (beyond, "the replay stops at")] {
         cluster.restore_from(0, &format!("--replay --without {position}")).await.ended(2, why);
