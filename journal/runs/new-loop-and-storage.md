@@ -118,6 +118,6 @@ It ran on `e54d61be`, beside builds and other tests, at a load of 30 to 95.
 | The fuzzer's receipt of deleted links | [The search for who may keep access](../links-judged-once.md) | Removed. |
 | The fuzzer's receipt of offboardings, 8.8 and 9.1 s against 8.3 | The load. `58f6dfec` took 8.9 s beside it. | Unchanged. |
 | `replaying_reuses_what_it_replaces` | 16 threads each kept room in a region of 6 MB. | Mended. |
-| `verify-restores` | [Dead addresses](../bugs/dead_addresses_delay_a_download.md) | Open. |
+| `verify-restores` | [Dead addresses](../bugs/dead_addresses_delay_a_download.md) | Mended later. |
 | `verify-large`: one write waited 3.7 s against 3.25 | Not traced. Two earlier runs of the upgrade, on crowded cores, had such a wait too. | Unchanged. Of five more runs under load, three passed with a longest wait of about 3 s, one of them of `58f6dfec`. One broke the bound on such a wait, and one on small writes. Of three copies side by side, one broke both. Alone, it passed with 2 s. The slow write came after the last fault each time. |
 | Four tests of filters, the guide and the runbook | They had not followed the new verdicts. | Their expectations follow. |

@@ -26,6 +26,9 @@ const _: () = assert!(
 /// Enough for a handshake within a continent.
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 
+/// The nodes of the smallest cluster that survives a failure.
+const PAUSES_IN_A_PASS: usize = 3;
+
 /// Dials after a backoff that grows with the number of `failures` in a row.
 pub async fn dial(
     dialer: &Dialer,
@@ -43,16 +46,14 @@ pub async fn dial(
 pub(crate) struct HedgedDials(JoinSet<Result<Link, LinkError>>);
 
 impl HedgedDials {
-    /// Like [`dial`], but waits for only [`HEDGE_AFTER`]. A dial that has not ended by then goes on,
+    /// Dials at once, and waits for only [`HEDGE_AFTER`]. A dial that has not ended by then goes on,
     /// and a later call may return its link.
     pub(crate) async fn dial(
         &mut self,
         dialer: &Dialer,
         to: &Upstream,
         purpose: Purpose,
-        failures: u32,
     ) -> Option<Result<Link, LinkError>> {
-        pause(failures).await;
         let dialer = dialer.clone();
         let to = to.clone();
         self.0.spawn(async move { dial(&dialer, &to, purpose, 0).await });
@@ -74,7 +75,17 @@ pub async fn pause(failures: u32) {
     }
 }
 
-/// How long that is.
+/// The same between dials that go round so many `addresses`. A pass takes no longer for a longer
+/// list, so dead addresses do not keep a cache from a live one, and yet no address is dialled more
+/// often than a node of a small cluster.
+pub(crate) async fn pause_in_a_pass(failures: u32, addresses: usize) {
+    if failures >= FAILURES_BEFORE_BACKOFF {
+        let share = PAUSES_IN_A_PASS as f64 / addresses.max(PAUSES_IN_A_PASS) as f64;
+        sleep(delay(failures).mul_f64(share)).await;
+    }
+}
+
+/// How long a [`pause`] is.
 pub(crate) fn delay(failures: u32) -> Duration {
     let doublings = failures.checked_sub(FAILURES_BEFORE_BACKOFF);
     doublings.map_or(Duration::ZERO, |doublings| jittered(BACKOFF.delay(doublings)))
@@ -107,9 +118,9 @@ mod tests {
             Dialer::new(authority.issue(Identity::Cache("web".parse().unwrap())), Vec::new());
 
         let mut dials = HedgedDials::default();
-        assert!(dials.dial(&dialer, &slow, Purpose::Feed, 0).await.is_none());
+        assert!(dials.dial(&dialer, &slow, Purpose::Feed).await.is_none());
         let _link = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
-        let link = dials.dial(&dialer, &silent, Purpose::Feed, 1).await.unwrap().unwrap();
+        let link = dials.dial(&dialer, &silent, Purpose::Feed).await.unwrap().unwrap();
         assert_eq!(link.peer_certificate().holder, Identity::Node(slow.at.name));
     }
 }

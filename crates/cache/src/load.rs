@@ -22,7 +22,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use self::sharer::Sharer;
 use self::stream::SnapshotStream;
-use crate::backoff::HedgedDials;
+use crate::backoff::{HedgedDials, pause_in_a_pass};
 use crate::records::Records;
 use crate::state::State;
 use crate::{CacheError, Upstream};
@@ -98,14 +98,17 @@ impl Download<'_> {
         let mut unrevoked = BTreeSet::from_iter(from.iter().filter(|it| it.site.is_some()));
         let mut failures = 0u32;
         for upstream in from.iter().cycle() {
-            if upstream.site.is_none() && Instant::now() < nodes_spared_until {
+            let spares_nodes = Instant::now() < nodes_spared_until;
+            let is_asked = |it: &&Upstream| it.site.is_some() || !spares_nodes;
+            if !is_asked(&upstream) {
                 continue;
             }
             records.post();
+            pause_in_a_pass(failures, from.iter().filter(is_asked).count()).await;
             let spared_before = nodes_spared_until;
             let attempt = async {
                 let purpose = if sharer.is_some() { Purpose::Share } else { Purpose::Feed };
-                let link = dials.dial(self.dialer, upstream, purpose, failures).await;
+                let link = dials.dial(self.dialer, upstream, purpose).await;
                 let link = link.ok_or(Failure::Silent)??;
                 if link.peer_certificate().holder.site().is_some() {
                     nodes_spared_until =

@@ -8,7 +8,7 @@ use inforce_protocol::sharing::{
     Ticket,
 };
 use inforce_protocol::{FromFeeder, NodeAddress};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::task::{spawn_blocking, yield_now};
 use tokio::time::{Instant, advance};
@@ -272,5 +272,35 @@ async fn the_nodes_are_not_spared_for_a_relay_that_is_revoked() {
         _ = download.run(&mut handover.records) => panic!("nobody has sent a snapshot"),
         _ = is_dialed_twice => panic!("it asked the revoked relay again, and no node"),
         dialed = node.accept() => drop(dialed.unwrap()),
+    }
+}
+
+#[tokio::test]
+async fn dead_addresses_neither_keep_a_download_from_a_node_nor_have_it_dialled_more() {
+    let authority = TestAuthority::new();
+    let config = authority.config(Layout::Shared("unused".into()));
+    let live = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // A port that is bound and not listened on refuses, and no other test can take it.
+    let dead = [(); 29].map(|()| TcpSocket::new_v4().unwrap());
+    dead.iter().for_each(|it| it.bind("127.0.0.1:0".parse().unwrap()).unwrap());
+    let addresses = dead.iter().map(TcpSocket::local_addr).chain([live.local_addr()]).enumerate();
+    let nodes = addresses.map(|(nth, it)| format!("node-{nth}={}", it.unwrap()));
+    let from = Vec::from_iter(nodes.map(|it| Upstream::from(it.parse::<NodeAddress>().unwrap())));
+    let download =
+        Download { dialer: &config.dialer, from: &from, path: None, share: None, outdated: None };
+    let mut handover = Handover::new(&config);
+    let time_a_pass = async {
+        // The pauses are at their longest after the first pass.
+        for _ in 0..2 {
+            live.accept().await.unwrap();
+        }
+        let began = Instant::now();
+        live.accept().await.unwrap();
+        began.elapsed()
+    };
+    tokio::select! {
+        _ = download.run(&mut handover.records) => panic!("nobody has sent a snapshot"),
+        // It takes 1.5 s, and a whole pause for each address would make that 15.
+        pass = time_a_pass => assert!((1_000..7_000).contains(&pass.as_millis()), "{pass:?}"),
     }
 }
