@@ -86,10 +86,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Some(seed) => replay(seed, scenes)?,
         None => {
             let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
-            batch::share_out(seeds, scenes, threads, |seeds| run_in_a_process(seeds, scenes))?
+            batch::share_out(seeds, threads, |seeds| run_in_a_process(seeds, scenes))?
         }
     };
-    println!("{tally}\nno violation, in {:.1?}", started.elapsed());
+    println!("{tally}");
+    if args.seed.is_none() {
+        batch::judge(&tally, scenes)?;
+    }
+    println!("no violation, in {:.1?}", started.elapsed());
     Ok(ExitCode::SUCCESS)
 }
 

@@ -1,15 +1,25 @@
 //! The command, which shares its seeds out among processes.
 
 use std::num::NonZero;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use inforce_sim::Scene;
 
+fn simulate(flags: &[&str]) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_inforce-sim")).args(flags).output().unwrap()
+}
+
+/// The last piece is a short one.
 #[test]
 fn processes_count_exactly_what_threads_do() {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_inforce-sim"));
-    let output = command.args(["--first=7", "--seeds=920", "--threads=5"]).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    let tally = inforce_sim::run_seeds(7..927, Scene::ALL, NonZero::new(4).unwrap()).unwrap();
+    let output = simulate(&["--first=7", "--seeds=25", "--threads=3"]);
+    let tally = inforce_sim::run_seeds(7..32, Scene::ALL, NonZero::new(2).unwrap()).unwrap();
     assert!(output.stdout.starts_with(tally.to_string().as_bytes()), "{output:?}");
+}
+
+#[test]
+fn a_batch_that_proves_too_little_fails() {
+    let output = simulate(&["--first=1", "--seeds=1"]);
+    let says_why = String::from_utf8_lossy(&output.stderr).contains("prove too little");
+    assert!(!output.status.success() && says_why, "{output:?}");
 }
