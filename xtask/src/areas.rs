@@ -32,7 +32,7 @@ const AREAS: &[Area] = &[
     Area {
         name: "checks",
         about: "the worker, the region and the clocks",
-        stages: "verify-no-clock verify-sites-no-clock guests",
+        stages: "verify-no-clock verify-sites-no-clock verify-witnesses guests",
         packages: "index worker fake models",
         topics: "clocks decision_log directories expiry fallback in_force local_users pauses proofs tokens witnesses",
     },

@@ -7,13 +7,13 @@ use anyhow::{Result, ensure};
 
 use crate::jobs::{Done, LOGS, Outcome, Times};
 
-/// Shown of a failed job's output: from its first panic on, or else its last.
-const EXCERPT_LINES: usize = 8;
+/// Shown of a failed job's output.
+const EXCERPT_LINES: usize = 10;
+const EXCERPT_WIDTH: usize = 300;
 
 /// Fails if a stage has. `stages` are those that were asked for, unlike their builds and downloads.
 pub(crate) fn print(done: &[Done], stages: &[&str]) -> Result<()> {
     write_times(done)?;
-    done.iter().for_each(print_failure);
     let took = done.iter().filter_map(|it| Some(it.times?.ended)).max().unwrap_or_default();
     let title = format!("{} s in all", took.as_secs());
     println!("\n{title:44} start s  wall s   CPU s  tests");
@@ -26,11 +26,10 @@ pub(crate) fn print(done: &[Done], stages: &[&str]) -> Result<()> {
     rows.iter().for_each(Row::print);
     let [passed, failed, skipped] = [Outcome::Passed, Outcome::Failed, Outcome::NotRun]
         .map(|wanted| rows.iter().filter(|row| row.outcome == wanted).count());
-    println!("stages: {passed} passed, {failed} failed, {skipped} skipped");
-    ensure!(
-        done.iter().all(|it| it.outcome != Outcome::Failed),
-        "the failures are above the table"
-    );
+    // Last, since a long log is often cut to its end.
+    done.iter().for_each(print_failure);
+    println!("\nstages: {passed} passed, {failed} failed, {skipped} skipped");
+    ensure!(done.iter().all(|it| it.outcome != Outcome::Failed), "the failures are above");
     Ok(())
 }
 
@@ -39,10 +38,16 @@ fn print_failure(Done { name, outcome, error, .. }: &Done) {
     let Some(error) = error else { return };
     println!("\n{outcome}: {name}\n    log: {}", name.log().display());
     let printed = name.printed() + error;
-    let lines = Vec::from_iter(printed.lines());
-    let panic = lines.iter().position(|line| line.contains("panicked at"));
-    let from = panic.unwrap_or(lines.len().saturating_sub(EXCERPT_LINES));
-    lines[from..].iter().take(EXCERPT_LINES).for_each(|line| println!("    {line}"));
+    excerpt(&printed).iter().for_each(|line| println!("    {line:.EXCERPT_WIDTH$}"));
+}
+
+/// The first panic's message, or what `verify` found broken, or else the last lines.
+fn excerpt(printed: &str) -> Vec<&str> {
+    let lines = Vec::from_iter(printed.lines().filter(|line| !line.trim().is_empty()));
+    let cause = lines.iter().position(|it| it.contains("panicked at") || it.starts_with("BROKEN"));
+    let from = cause.unwrap_or(lines.len().saturating_sub(EXCERPT_LINES));
+    let message = lines[from..].iter().take_while(|line| **line != "stack backtrace:");
+    message.take(EXCERPT_LINES).copied().collect()
 }
 
 fn write_times(done: &[Done]) -> Result<()> {
@@ -89,5 +94,19 @@ impl<'a> Row<'a> {
         line.extend(times.map(|time| format!("{:8}", time.as_secs())));
         line.extend((self.tests > 0).then(|| format!("{:7}", self.tests)));
         println!("{line}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_excerpt_has_the_cause_of_a_failure() {
+        let noise = "noise\n".repeat(20);
+        let panic = format!("{noise}thread 'a' panicked at b.rs\nwhy\n\nstack backtrace:\n{noise}");
+        assert_eq!(excerpt(&panic), ["thread 'a' panicked at b.rs", "why"]);
+        assert_eq!(excerpt(&format!("{noise}BROKEN: Wait\n{noise}"))[0], "BROKEN: Wait");
+        assert_eq!(excerpt(&format!("{noise}the end")).last(), Some(&"the end"));
     }
 }

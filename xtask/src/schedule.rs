@@ -152,18 +152,25 @@ impl Schedule {
         has_room.then(|| Step::Start { job, cores: self.cores_of_builds() })
     }
 
-    /// No light test passes a heavy one that waits for room, or that one might wait to the end.
+    /// While a heavy test waits for room, later ones get only the cores that a pool full of such
+    /// tests would leave over. With more, the heavy one might wait to the end.
     fn next_test(&mut self) -> Option<Step> {
-        let (_, job) =
-            self.ready().filter_map(|job| Some((self.claims[job].rank()?, job))).min()?;
-        let running = self.running().map(|job| &self.claims[job]);
-        let taken: usize = running.filter(|it| it.rank().is_some()).map(|it| it.cores).sum();
+        let turn = |job: usize| Some((self.claims[job].rank()?, job));
+        let weight = |(_, job): (usize, usize)| self.claims[job].cores;
+        let running = || self.running().filter_map(turn);
+        let first = self.ready().filter_map(turn).min()?;
+        let taken: usize = running().map(weight).sum();
         let pool = self.share.saturating_sub(self.claimed_by_builds());
-        let fits = pool >= SMALLEST_POOL && taken + self.claims[job].cores + SPARE <= pool;
+        let room = if pool >= SMALLEST_POOL { pool - SPARE } else { 0 };
         let has_the_machine = taken == 0 && pool == self.share;
-        if !fits && !has_the_machine {
-            return None;
-        }
+        let (_, job) = if taken + weight(first) <= room || has_the_machine {
+            first
+        } else {
+            let left_over = if weight(first) <= room { room % weight(first) } else { 0 };
+            let passing: usize = running().filter(|&it| it > first).map(weight).sum();
+            let free = left_over.saturating_sub(passing).min(room.saturating_sub(taken));
+            self.ready().filter_map(turn).filter(|&it| weight(it) <= free).min()?
+        };
         self.pool = self.pool.max(pool);
         self.reach[job] = pool;
         Some(Step::Start { job, cores: 0..pool })
@@ -258,10 +265,21 @@ mod tests {
     }
 
     #[test]
-    fn no_light_test_passes_a_heavy_one() {
-        let mut it = schedule(8, [test(2, 1, &[]), test(1, 4, &[]), test(0, 4, &[])]);
-        assert_eq!(after(&mut it, &[]), [start(2, 0..8)]);
-        assert_eq!(after(&mut it, &[2]), [start(1, 0..8), start(0, 0..8)]);
+    fn light_tests_pass_a_heavy_one_only_on_cores_that_it_could_not_use() {
+        let heavy = [test(0, 4, &[]), test(0, 4, &[]), test(0, 4, &[])];
+        let light = [test(1, 2, &[]), test(1, 2, &[]), test(2, 1, &[]), test(2, 1, &[])];
+        let mut it = schedule(8, heavy.into_iter().chain(light));
+        assert_eq!(after(&mut it, &[]), [start(0, 0..8), start(3, 0..8), start(5, 0..8)]);
+        assert_eq!(after(&mut it, &[0]), [start(1, 0..8)]);
+        assert_eq!(after(&mut it, &[3]), [start(4, 0..8)]);
+        assert_eq!(after(&mut it, &[1]), [start(2, 0..8)]);
+    }
+
+    #[test]
+    fn no_light_test_passes_one_that_needs_the_whole_pool() {
+        let mut it = schedule(8, [test(0, 1, &[]), test(0, 8, &[]), test(1, 1, &[])]);
+        assert_eq!(after(&mut it, &[]), [start(0, 0..8)]);
+        assert_eq!(after(&mut it, &[0]), [start(1, 0..8)]);
     }
 
     #[test]

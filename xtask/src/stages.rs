@@ -29,6 +29,7 @@ pub(crate) const STAGES: &[Stage] = &[
     verifying("verify-restores-5", || verify(8, "--restores --duration 190s --nodes 5 --clock none")),
     verifying("verify-no-clock", || verify(9, "--clock none --duration 220s")),
     verifying("verify-sites-no-clock", || verify(15, "--clock none --duration 45s --sites 1 --distances 85ms --only 'all relays'")),
+    verifying("verify-witnesses", || verify(16, "--clock none --duration 60s --sites 1 --distances 85ms --separate-hosts --holds --checks 2000")),
     CONSOLE,
     // Packaging rewrites files that the SDKs' tests use, so it must come before their builds.
     dist::SERVERS,
@@ -124,7 +125,8 @@ const fn verifying(name: &'static str, run: fn() -> Result<()>) -> Stage {
 fn verify(seed: u64, flags: &str) -> Result<()> {
     let seed = seed + soak::seed().unwrap_or(0);
     let servers = if flags.contains("--servers") { "" } else { "--servers 4" };
+    let checks = if flags.contains("--checks") { "" } else { "--checks 8000" };
     sh(&format!(
-        "target/bin/inforce-lab verify {servers} --checks 8000 --writes 100 --seed {seed} {flags}"
+        "target/bin/inforce-lab verify {servers} {checks} --writes 100 --seed {seed} {flags}"
     ))
 }
