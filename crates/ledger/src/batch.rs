@@ -17,17 +17,18 @@ mod tombstones;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use inforce_api::{DEACTIVATED, Name};
 use inforce_index::{Delta, Edge, Expiry, Id, Lifetime, Pinned, Relation, Space, View};
 
-use self::fresh::FreshNames;
+pub(crate) use self::fresh::FreshNames;
 use self::lookups::look_up;
 pub(crate) use self::preview::Preview;
 pub(crate) use self::staging::Draft;
 use crate::case::people::others_of;
 use crate::effects::{Ending, Implication};
 use crate::fact::kind_of;
+use crate::id_set::IdSet;
 use crate::names::Names;
 use crate::reads::prefetched;
 use crate::request::Op;
@@ -65,7 +66,8 @@ pub(crate) struct Batch<'a> {
     /// The tuples that are written with other terms than they had.
     reconditioned: Vec<Edge>,
     /// The owners that have lost what they had before the batch.
-    emptied: HashSet<Owner>,
+    emptied_subjects: IdSet,
+    emptied_roles: IdSet,
     /// What the first `steps_filed` steps have given each owner since it was last emptied.
     given: HashMap<Owner, Vec<Edge>>,
     steps_filed: usize,
@@ -171,7 +173,8 @@ impl<'a> Batch<'a> {
             steps: Vec::new(),
             terms: HashMap::default(),
             reconditioned: Vec::new(),
-            emptied: HashSet::default(),
+            emptied_subjects: IdSet::default(),
+            emptied_roles: IdSet::default(),
             given: HashMap::default(),
             steps_filed: 0,
             offboarded: Vec::new(),
@@ -395,7 +398,7 @@ impl<'a> Batch<'a> {
         let group = membership.to;
         for tuple in self.stores.bound_tuples(membership, names) {
             // Leaving a group that this request has emptied is that group's offboarding.
-            let is_disbanded = self.emptied.contains(&Owner::Subject(group));
+            let is_disbanded = self.emptied_subjects.contains(group);
             if is_disbanded && outcome.is_none() {
                 self.offboard(tuple);
             } else {
@@ -463,7 +466,10 @@ impl<'a> Batch<'a> {
     /// Whether `owner` is emptied for the first time. What it had before the batch is listed only
     /// then, however often a request empties a large owner.
     fn first_emptying(&mut self, owner: Owner) -> bool {
-        self.emptied.insert(owner)
+        match owner {
+            Owner::Subject(subject) => self.emptied_subjects.insert(subject),
+            Owner::Role(role) => self.emptied_roles.insert(role),
+        }
     }
 
     /// What the batch has given `owner` since the last call. Steps are filed by owner only here,

@@ -21,6 +21,7 @@ mod former;
 mod fuel;
 #[cfg(test)]
 mod golden;
+mod id_set;
 mod idempotency;
 mod index;
 mod layers;

@@ -3,6 +3,7 @@
 use inforce_api::{HeldGrant, Name, time};
 use inforce_index::{Edge, Id, Relation, Space, View};
 
+use crate::Op;
 use crate::request::Triple;
 
 /// At full size nearly every lookup misses the CPU's caches, so lookups are prefetched this many at
@@ -23,6 +24,19 @@ pub(crate) fn prefetched<T>(
         (!stride.is_empty()).then_some(stride)
     });
     strides.flatten()
+}
+
+/// Each of `ops` after its index, with the names in them fetched a stride at a time.
+pub(crate) fn with_names_at_hand<'o, 'a>(
+    view: View<'_>,
+    ops: &'o [Op<'a>],
+) -> impl Iterator<Item = (u32, &'o Op<'a>)> {
+    let fetch = move |ops: &&[Op<'_>]| {
+        if ops.len() > 1 {
+            view.prefetch_names(ops.iter().flat_map(Op::costly_names));
+        }
+    };
+    (0..).zip(ops.chunks(STRIDE).inspect(fetch).flatten())
 }
 
 /// The name of an id that an edge mentions.

@@ -349,7 +349,7 @@ impl<'a> Op<'a> {
                 [Some((Subject, grant.subject)), Some((Resource, grant.resource))]
             }
             Self::RevokeAll { subject } | Self::Suspend { subject } | Self::Resume { subject } => {
-                [Some((Subject, subject)), None]
+                [Some(subject), subject.strip_prefix("user:")].map(|it| Some((Subject, it?)))
             }
             Self::Join { subject, group } | Self::Leave { subject, group } => {
                 [Some((Subject, subject)), Some((Subject, group))]

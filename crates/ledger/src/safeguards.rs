@@ -14,6 +14,7 @@ use inforce_index::{Edge, Id, Relation, Space, View};
 
 use self::offboarding::Locks;
 pub(crate) use self::offboarding::{Kept, kept_locked_out};
+use crate::batch::FreshNames;
 use crate::reads::{STRIDE, spend};
 use crate::suspensions::{self, covered};
 use crate::{Edition, Hazard, Ledger, Op};
@@ -277,10 +278,12 @@ impl<'a> Draft<'a> {
     }
 
     fn within(view: View<'a>, ops: &[Op<'a>], steps: usize) -> Self {
-        let mut fresh = HashMap::default();
+        let mut fresh = FreshNames::default();
+        let mut unused = (view.id_limit(Space::Subject)..).map(Id);
         let mut id = |name: Cow<'a, str>| {
-            let unused = Id(view.id_limit(Space::Subject) + fresh.len() as u32);
-            view.id(Space::Subject, &name).unwrap_or_else(|| *fresh.entry(name).or_insert(unused))
+            let take = || unused.next().expect("ids do not run out");
+            let stored = view.id(Space::Subject, &name);
+            stored.unwrap_or_else(|| fresh.id_or_take(Space::Subject, name, take))
         };
         let deactivated = id(DEACTIVATED.into());
         let locks = Locks::new(steps);
@@ -296,9 +299,18 @@ impl<'a> Draft<'a> {
             locks,
             kept,
         };
+        let is_of_subjects = |op: &&Op<'_>| {
+            !matches!(
+                op,
+                Op::Grant { .. }
+                    | Op::Revoke { .. }
+                    | Op::SetParent { .. }
+                    | Op::UnsetParent { .. }
+            )
+        };
         let mut times = 1..;
         for ops in ops.chunks(STRIDE) {
-            view.prefetch_names(ops.iter().flat_map(Op::costly_names));
+            view.prefetch_names(ops.iter().filter(is_of_subjects).flat_map(Op::costly_names));
             ops.iter().zip(&mut times).for_each(|(op, time)| draft.push(op, time, &mut id));
         }
         draft

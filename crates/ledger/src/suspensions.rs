@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use foldhash::HashSet;
 use inforce_api::{DEACTIVATED, Name};
 use inforce_index::{Edge, Id, Pinned, Relation, Space, View};
-use inforce_model::spellings;
+use inforce_model::{Object, WILDCARD, spellings};
 
 use crate::Ledger;
 use crate::case::people::others_called;
@@ -18,10 +18,9 @@ const MAX_STEPS: usize = 20_000;
 ///
 /// No two names cover the same subject, so a `resume` undoes no other name's suspension.
 pub fn also_covered(name: &str) -> Option<Cow<'_, str>> {
-    let subject =
-        (name.contains(':') && !name.ends_with(":*")).then(|| spellings(name).nth(1))??;
-    let leads_back = spellings(&subject).any(|it| it == name);
-    leads_back.then_some(subject)
+    // `a/b:c` would be `a/b/c`, which is `a:b/c`.
+    let leads_back = |it: &Object<'_>| it.id != WILDCARD && !it.kind.contains('/');
+    Object::parse(name).filter(leads_back).map(Object::to_subject)
 }
 
 /// Every name that a lock-out of `name` covers.
@@ -106,4 +105,22 @@ fn lock_out(view: View<'_>, mut unvisited: Vec<Id>, ignored: &[Id]) -> bool {
         }
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_typed_name_covers_its_other_spelling_if_that_leads_back_to_it() {
+        let parts = ["", "user", "a", ":", "/", "*", "#", "@"];
+        for code in 0..parts.len().pow(5) {
+            let part = |place| parts[code / parts.len().pow(place) % parts.len()];
+            let name = String::from_iter((0..5).map(part));
+            let other =
+                spellings(&name).nth(1).filter(|_| name.contains(':') && !name.ends_with(":*"));
+            let expected = other.filter(|other| spellings(other).any(|it| it == name));
+            assert_eq!(also_covered(&name), expected, "{name}");
+        }
+    }
 }

@@ -112,13 +112,23 @@ impl<'a> Object<'a> {
         SubjectName(self.subject_in(&mut ArrayString::new()).into())
     }
 
+    /// The same, which allocates only if it is not just the id.
+    pub fn to_subject(self) -> Cow<'a, str> {
+        if self.is_its_id() { self.id.into() } else { [self.kind, "/", self.id].concat().into() }
+    }
+
+    #[inline]
+    fn is_its_id(self) -> bool {
+        self.kind == USER && !self.id.bytes().fold(false, |any, byte| any | (byte == b'/'))
+    }
+
     /// The same without allocating, in an empty `buffer` if it is not just the id.
     #[inline]
     pub fn subject_in<'b>(self, buffer: &'b mut ArrayString<MAX_OBJECT_BYTES>) -> &'b str
     where
         'a: 'b,
     {
-        if self.kind == USER && !self.id.bytes().fold(false, |any, byte| any | (byte == b'/')) {
+        if self.is_its_id() {
             return self.id;
         }
         buffer.push_str(self.kind);
@@ -145,13 +155,13 @@ pub(crate) fn spellings_by(
     name: &str,
     parse: impl Fn(&str) -> Option<Object<'_>>,
 ) -> impl Iterator<Item = Cow<'_, str>> {
-    let as_subject = parse(name).map(|object| object.subject().into());
     let as_object = || {
         let (kind, id) = name.split_once('/').unwrap_or((USER, name));
         let object = Object { kind, id }.spelled();
-        parse(&object).is_some_and(|it| *it.subject() == *name).then_some(object)
+        parse(&object).is_some_and(|it| it.to_subject() == name).then_some(Cow::Owned(object))
     };
-    std::iter::once(Cow::Borrowed(name)).chain(as_subject.or_else(as_object).map(Cow::Owned))
+    let other = parse(name).map(Object::to_subject).or_else(as_object);
+    std::iter::once(Cow::Borrowed(name)).chain(other)
 }
 
 impl<'a> User<'a> {

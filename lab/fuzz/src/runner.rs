@@ -198,7 +198,11 @@ impl Size {
         let Size { bytes, items, .. } = self;
         let most_memory = BASE_BYTES + BYTES_PER_BYTE * bytes + BYTES_PER_ITEM * items;
         assert!(memory <= most_memory, "{memory} bytes, of {most_memory}, for {self:?}: {what}");
-        assert!(held <= self.most_time(), "{held:?} for {self:?}: {what}");
+        let most_time = self.most_time();
+        assert!(held <= most_time, "{held:?}, of {most_time:?}, for {self:?}: {what}");
+        if held > most_time / 4 {
+            println!("{:.0}% of its time: {what}", 100.0 * held.div_duration_f64(most_time));
+        }
     }
 
     /// Adds what the entry removed. An identity provider's operation also counts as the write that

@@ -33,8 +33,16 @@ impl<'a> FreshNames<'a> {
         self.find(space, name, self.hash(name))
     }
 
+    pub(crate) fn name(&self, space: Space, id: Id) -> Option<&str> {
+        let names = &self.names[space as usize];
+        // A preview's ids are consecutive.
+        let guess = id.0.checked_sub(names.first()?.0.0)? as usize;
+        let search = || Some(&names[names.binary_search_by_key(&id, |it| it.0).ok()?]);
+        names.get(guess).filter(|it| it.0 == id).or_else(search).map(|it| &*it.1)
+    }
+
     /// The id of `name`. If it has none, it is kept with one that `take` gives.
-    pub(super) fn id_or_take(
+    pub(crate) fn id_or_take(
         &mut self,
         space: Space,
         name: Cow<'a, str>,

@@ -7,7 +7,7 @@ use super::spellings::respelled;
 use crate::Op;
 use crate::batch::{Preview, Step};
 use crate::bearing::Bearing;
-use crate::reads::prefetched;
+use crate::reads::{prefetched, with_names_at_hand};
 
 pub(super) struct Claim {
     pub(super) change: u32,
@@ -64,7 +64,7 @@ pub(super) fn claims(
     };
     let mut claims = Vec::with_capacity(ops.len());
     let mut asked = &batch.asked[..];
-    for (change, op) in (0..).zip(ops) {
+    for (change, op) in with_names_at_hand(state.before, ops) {
         let steps;
         (steps, asked) = asked.split_at(asked.iter().take_while(|it| it.change == change).count());
         let intents = steps.iter().filter_map(|step| intent(state, op, step));

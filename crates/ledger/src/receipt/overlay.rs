@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 
-use foldhash::{HashMap, HashSet};
 use inforce_api::DEACTIVATED;
 use inforce_index::people::NewSpelling;
 use inforce_index::relate::{Source, Terms, plan};
@@ -11,6 +10,7 @@ use inforce_index::{Damaged, Edge, Id, Probe, Relation, Space, View};
 use crate::TupleKey;
 use crate::batch::{Presence, Preview, Step};
 use crate::case::people::new_spelling;
+use crate::id_set::IdSet;
 use crate::reads::name_of;
 use crate::stores::Stores;
 use crate::stores::proof::Speller;
@@ -25,14 +25,12 @@ pub(super) struct Overlay<'a> {
     pub(super) stores: &'a Stores,
     /// The batch, unless this is the state before it.
     batch: Option<&'a Preview<'a>>,
-    /// Its names that the state does not have. Their ids follow those that the state has used.
-    fresh_names: HashMap<(Space, Id), &'a str>,
     /// The last step on each edge, sorted. By relation, so that an import's grants slow no walk.
     assigned: [&'a [Step]; Relation::ALL.len()],
     /// The edges that those steps leave present, and their reverses, sorted likewise.
     added: [Vec<Edge>; Relation::ALL.len()],
     /// The sets whose old edges need not be read, since all of them are gone.
-    emptied: HashSet<(Relation, Id)>,
+    emptied: [IdSet; Relation::ALL.len()],
     /// How many more edges may be read. At 0 every list ends early.
     steps: Cell<usize>,
     /// How many more remembered edges may be looked at. They have a budget of their own, so that
@@ -52,10 +50,9 @@ impl<'a> Overlay<'a> {
             reverse,
             stores,
             batch: None,
-            fresh_names: HashMap::default(),
             assigned: Default::default(),
             added: Default::default(),
-            emptied: HashSet::default(),
+            emptied: Default::default(),
             steps: Cell::new(usize::MAX),
             glances: Cell::new(usize::MAX),
             max_steps: usize::MAX,
@@ -72,9 +69,10 @@ impl<'a> Overlay<'a> {
     pub(super) fn after(&self, batch: &'a Preview<'a>) -> Self {
         let mut after = Self::new(self.before, self.reverse, self.stores);
         after.batch = Some(batch);
-        after.fresh_names.extend(batch.fresh.iter().map(|(space, id, name)| ((space, id), name)));
-        after.emptied.extend(batch.offboarded.iter().map(|&(_, it)| (Relation::Grants, it)));
-        after.emptied.extend(batch.ended_sets.keys());
+        let offboarded = batch.offboarded.iter().map(|&(_, it)| (Relation::Grants, it));
+        for (relation, owner) in offboarded.chain(batch.ended_sets.keys().copied()) {
+            after.emptied[relation as usize].insert(owner);
+        }
         for steps in batch.last.chunk_by(|one, other| one.edge.relation == other.edge.relation) {
             after.assigned[steps[0].edge.relation as usize] = steps;
         }
@@ -128,13 +126,29 @@ impl<'a> Overlay<'a> {
     /// Whether `subject` has a grant, a tuple, or a group other than the deactivated.
     pub(super) fn holds_anything(&self, subject: Id) -> bool {
         self.has_grant_or_group(subject)
-            || self.edges(Relation::Objects, subject).any(|it| !self.contains(it.tombstone()))
+            || (self.may_have(subject, &[Relation::Objects])
+                && self.edges(Relation::Objects, subject).any(|it| !self.contains(it.tombstone())))
     }
 
     fn has_grant_or_group(&self, subject: Id) -> bool {
         let is_lock = |group| self.known(Space::Subject, DEACTIVATED) == Some(group);
-        self.edges(Relation::Grants, subject).next().is_some()
-            || self.edges(Relation::Groups, subject).any(|edge| !is_lock(edge.to))
+        self.may_have(subject, &[Relation::Grants, Relation::Groups])
+            && (self.edges(Relation::Grants, subject).next().is_some()
+                || self.edges(Relation::Groups, subject).any(|edge| !is_lock(edge.to)))
+    }
+
+    /// False only if `subject` has no edge of these `relations`, which are all in one index. Most
+    /// subjects lack most kinds of edge, and one read shows that far sooner than a search of each set.
+    pub(super) fn may_have(&self, subject: Id, relations: &[Relation]) -> bool {
+        let view = if is_in_index(relations[0]) { self.before } else { self.reverse() };
+        debug_assert!(relations.iter().all(|&it| is_in_index(it) == is_in_index(relations[0])));
+        !view.stores_none(Space::Subject, subject, relations) || self.gives(subject, relations)
+    }
+
+    /// Whether the batch leaves `subject` with an edge of these `relations` that it has written.
+    pub(super) fn gives(&self, subject: Id, relations: &[Relation]) -> bool {
+        let first = |relation| Edge::link(relation, subject, Id(0));
+        relations.iter().any(|&it| self.added_from(first(it)).next().is_some())
     }
 
     /// Whether `subject` holds anything but blocks. One that missed has put its name in use.
@@ -275,8 +289,8 @@ impl<'a> Overlay<'a> {
     }
 
     pub(super) fn name(&self, space: Space, id: Id) -> String {
-        let fresh = self.fresh_names.get(&(space, id));
-        fresh.map_or_else(|| name_of(self.before, space, id), |&name| name.to_owned())
+        let fresh = self.batch.and_then(|it| it.fresh.name(space, id));
+        fresh.map_or_else(|| name_of(self.before, space, id), str::to_owned)
     }
 
     fn old_while(&self, first: Edge, wanted: impl Fn(&Edge) -> bool) -> impl Iterator<Item = Edge> {
@@ -293,7 +307,7 @@ impl<'a> Overlay<'a> {
     }
 
     fn is_emptied(&self, edge: Edge) -> bool {
-        self.emptied.contains(&(edge.relation, edge.from))
+        self.emptied[edge.relation as usize].contains(edge.from)
     }
 
     fn added_from(&self, first: Edge) -> impl Iterator<Item = Edge> {

@@ -17,6 +17,7 @@ use super::overlay::Overlay;
 use super::{Register, STEPS, STEPS_PER_CHANGE};
 use crate::case::people::{is_person, others_called};
 use crate::former::{FormerNames, Past};
+use crate::reads::with_names_at_hand;
 use crate::stores::Label;
 use crate::stores::supply::{relation_of, user_type};
 use crate::{Op, TupleKey};
@@ -33,7 +34,7 @@ impl Evidence<'_> {
     pub(super) fn find_strangers(&self, ops: &[Op<'_>], receipt: &mut Receipt) {
         self.states.iter().for_each(|it| it.allow_steps(STEPS + STEPS_PER_CHANGE * ops.len()));
         let mut offboarded = HashMap::default();
-        for (change, op) in (0..).zip(ops) {
+        for (change, op) in with_names_at_hand(self.states[0].before, ops) {
             let vouches =
                 || self.vouches_for(op, || receipt.unchanged.binary_search(&change).is_err());
             let is_vouched_for = match *op {
@@ -119,7 +120,10 @@ impl Evidence<'_> {
     }
 
     fn holds(&self, subject: Id) -> bool {
-        self.states.iter().any(|it| it.holds_more_than_blocks(subject))
+        let [before, after] = self.states;
+        let holdings = [Relation::Grants, Relation::Groups, Relation::Objects];
+        (before.may_have(subject, &holdings) && before.holds_more_than_blocks(subject))
+            || (after.gives(subject, &holdings) && after.holds_more_than_blocks(subject))
     }
 
     /// Whether `name` has had something to lose, and has not gone on under another name.
@@ -139,7 +143,8 @@ impl Evidence<'_> {
         let lock = state.known(Space::Subject, DEACTIVATED);
         let is_committed = state.before.is_committed();
         let sets = [Relation::Grants, Relation::Groups, Relation::Objects, Relation::Shares];
-        sets.into_iter().filter(|&it| state.can_read(it)).any(|relation| {
+        let may_have = |&it: &Relation| state.can_read(it) && state.may_have(subject, &[it]);
+        sets.into_iter().filter(may_have).any(|relation| {
             let view = if relation == Relation::Shares { state.reverse() } else { state.before };
             let target_from = |to| {
                 let stored = view.lifetimes_from(Edge::link(relation, subject, Id(to)));
@@ -242,16 +247,18 @@ impl Evidence<'_> {
 
     fn has_members(&self, group: Id) -> bool {
         self.states.iter().any(|state| {
-            let labels = |relation| {
-                state
-                    .can_read(relation)
-                    .then(|| state.labels(relation, group))
-                    .into_iter()
-                    .flatten()
+            let may_have = |it| state.can_read(it) && state.may_have(group, &[it]);
+            let has_tuples = |relation| {
+                may_have(relation)
+                    && state
+                        .labels(relation, group)
+                        .any(|it| state.stores.readers(it).next().is_some())
             };
-            let mut of_tuples = [Relation::Users, Relation::Usersets].into_iter().flat_map(labels);
-            (!state.stores.is_confined && labels(Relation::Members).next().is_some())
-                || of_tuples.any(|it| state.stores.readers(it).next().is_some())
+            (!state.stores.is_confined
+                && may_have(Relation::Members)
+                && state.labels(Relation::Members, group).next().is_some())
+                || has_tuples(Relation::Users)
+                || has_tuples(Relation::Usersets)
         })
     }
 

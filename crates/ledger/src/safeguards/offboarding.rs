@@ -6,10 +6,11 @@ mod blocks;
 
 use std::borrow::Cow;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use inforce_index::{Edge, Id, Relation, Space, View};
 
 use super::{Draft, few_steps, offboards_from_too_many};
+use crate::id_set::IdSet;
 use crate::reads::{STRIDE, spend};
 use crate::{Ledger, Op};
 
@@ -53,20 +54,6 @@ pub(crate) fn kept_locked_out<'a>(view: View<'a>, ops: &[Op<'a>]) -> Vec<Kept<'a
     let offboards = ops.iter().any(|op| matches!(op, Op::RevokeAll { .. }));
     // No removal locks anybody out, so the search relies only on the sets that lead it to a lock-out.
     if offboards { Draft::of(view.ignoring_removals(), ops).kept } else { Vec::new() }
-}
-
-/// Ids, 64 to a word. Millions of them then fit in the CPU's caches, which as a hash set they do not.
-#[derive(Default)]
-struct IdSet(HashMap<u32, u64>);
-
-impl IdSet {
-    fn contains(&self, Id(id): Id) -> bool {
-        self.0.get(&(id / u64::BITS)).is_some_and(|word| word & (1 << (id % u64::BITS)) != 0)
-    }
-
-    fn insert(&mut self, Id(id): Id) {
-        *self.0.entry(id / u64::BITS).or_default() |= 1 << (id % u64::BITS);
-    }
 }
 
 /// What is known of the groups so far, so that a burst of offboardings walks above each only once.
@@ -168,7 +155,7 @@ impl<'a> Draft<'a> {
             let above = above.into_iter().filter(|(_, span)| span.after).map(|(group, _)| group);
             unvisited.extend(above.filter(|&it| !self.locks.open.contains(it) && seen.insert(it)));
         }
-        seen.into_iter().for_each(|group| self.locks.open.insert(group));
+        seen.into_iter().for_each(|group| _ = self.locks.open.insert(group));
         false
     }
 

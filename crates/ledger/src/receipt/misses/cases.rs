@@ -10,6 +10,7 @@ use inforce_model::{Tuple, spellings};
 use super::{Search, Target};
 use crate::case::CaseIndex;
 use crate::case::people::is_person;
+use crate::reads::with_names_at_hand;
 use crate::receipt::overlay::Overlay;
 use crate::receipt::paths::Paths;
 use crate::receipt::people::loser;
@@ -31,7 +32,7 @@ pub(in crate::receipt) fn find_other_cases(
     before.allow_steps(STEPS);
     let search = Search { state, before };
     let spoilt = HashSet::from_iter(receipt.unverified.iter().copied());
-    for (change, op) in (0..).zip(ops).filter(|it| !spoilt.contains(&it.0)) {
+    for (change, op) in with_names_at_hand(state.before, ops).filter(|it| !spoilt.contains(&it.0)) {
         let target = Target::of(op);
         let is_unchanged = || receipt.unchanged.binary_search(&change).is_ok();
         let name = subject_of(op, state);
