@@ -152,8 +152,8 @@ impl Schedule {
         has_room.then(|| Step::Start { job, cores: self.cores_of_builds() })
     }
 
-    /// While a heavy test waits for room, later ones get only the cores that a pool full of such
-    /// tests would leave over. With more, the heavy one might wait to the end.
+    /// While a heavy test waits for room, all lighter ones together may fill only the cores that a
+    /// pool full of such tests would leave over. So none that passes it can delay it.
     fn next_test(&mut self) -> Option<Step> {
         let turn = |job: usize| Some((self.claims[job].rank()?, job));
         let weight = |(_, job): (usize, usize)| self.claims[job].cores;
@@ -167,8 +167,8 @@ impl Schedule {
             first
         } else {
             let left_over = if weight(first) <= room { room % weight(first) } else { 0 };
-            let passing: usize = running().filter(|&it| it > first).map(weight).sum();
-            let free = left_over.saturating_sub(passing).min(room.saturating_sub(taken));
+            let lighter: usize = running().map(weight).filter(|&it| it < weight(first)).sum();
+            let free = left_over.saturating_sub(lighter).min(room.saturating_sub(taken));
             self.ready().filter_map(turn).filter(|&it| weight(it) <= free).min()?
         };
         self.pool = self.pool.max(pool);
@@ -273,6 +273,14 @@ mod tests {
         assert_eq!(after(&mut it, &[0]), [start(1, 0..8)]);
         assert_eq!(after(&mut it, &[3]), [start(4, 0..8)]);
         assert_eq!(after(&mut it, &[1]), [start(2, 0..8)]);
+    }
+
+    #[test]
+    fn a_heavy_test_does_not_wait_for_a_long_light_one_because_others_have_passed_it() {
+        let claims = [test(0, 3, &[]), test(0, 3, &[]), test(1, 4, &[]), test(2, 1, &[])];
+        let mut it = schedule(8, claims);
+        assert_eq!(after(&mut it, &[]), [start(0, 0..8), start(1, 0..8)]);
+        assert_eq!(after(&mut it, &[0]), [start(2, 0..8)]);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use crate::needs::{self, Need};
 use crate::rust_tests::Selection;
 use crate::schedule::{Claim, Kind};
 use crate::shell::read;
+use crate::weights;
 
 /// A stage of `cargo xtask test`, or a build that stages wait for.
 #[derive(Clone, Copy)]
@@ -17,6 +18,7 @@ pub(crate) struct Stage {
     needs: &'static [Need],
     after: &'static [Stage],
     cores: usize,
+    rank: usize,
     work: Work,
     area: Option<&'static Area>,
 }
@@ -54,7 +56,7 @@ impl Stage {
     }
 
     const fn new(name: &'static str, work: Work) -> Self {
-        Self { name, quick: false, needs: &[], after: &[], cores: 1, work, area: None }
+        Self { name, quick: false, needs: &[], after: &[], cores: 1, rank: 0, work, area: None }
     }
 
     /// Makes it part of `--quick`.
@@ -74,6 +76,12 @@ impl Stage {
     /// How many cores it keeps busy.
     pub(crate) const fn cores(self, cores: usize) -> Self {
         Self { cores, ..self }
+    }
+
+    /// For one that is held to deadlines which busy neighbours would break, even on other cores. It
+    /// gets most of the machine, once only quick tests are left.
+    pub(crate) const fn in_quiet(self) -> Self {
+        Self { cores: 20, rank: weights::UNLISTED - 1, ..self }
     }
 
     /// Leaves out its Rust tests of other areas.
@@ -101,7 +109,7 @@ impl Stage {
     }
 
     fn add(&self, jobs: &mut Jobs, is_input: bool) -> usize {
-        let Self { name, work, cores, area, .. } = *self;
+        let Self { name, work, cores, rank, area, .. } = *self;
         if let Some(job) = jobs.find(name) {
             return job;
         }
@@ -109,7 +117,7 @@ impl Stage {
         after.extend(needs::each(self.needs).into_iter().filter_map(|need| need.add_to(jobs)));
         let kind = match work {
             Work::Build { lane, .. } => Kind::Build { lane },
-            Work::Timed(_) => Kind::Test { rank: 0 },
+            Work::Timed(_) => Kind::Test { rank },
             Work::Tests(_) => Kind::Build { lane: name },
         };
         let work = move || {

@@ -14,22 +14,22 @@ use crate::{dependencies, deploy, dist, lints, releases, sdks, soak, standards};
 pub(crate) const STAGES: &[Stage] = &[
     // 390 s are enough for every kind of fault, and 35 s for both kinds of absence. A fixed lease is
     // held to its length, and an adaptive one to what was granted.
-    verifying("verify-long", || verify(1, "--duration 390s")),
-    verifying("verify-fixed", || verify(2, "--lease 500ms --duration 390s")),
-    verifying("verify-adaptive", || verify(3, "--duration 220s")),
+    verifying("verify-long", || verify(1, "--duration 390s")).cores(6),
+    verifying("verify-fixed", || verify(2, "--lease 500ms --duration 390s")).cores(6),
+    verifying("verify-adaptive", || verify(3, "--duration 220s")).cores(6),
     verifying("verify-private", || verify(4, "--duration 160s --nodes 5 --layout private")),
     verifying("verify-private-fixed", || verify(5, "--lease 500ms --duration 160s --nodes 5 --layout private")),
     verifying("verify-sites", || verify(10, "--duration 220s --sites 2 --distances 20ms,85ms --servers 6")),
     verifying("verify-sites-fixed", || verify(11, "--lease 500ms --duration 160s --sites 1 --nodes 5 --layout private")),
-    verifying("verify-large", || verify(12, "--duration 65s --large 50000 --only server")),
+    verifying("verify-large", || verify(12, "--duration 65s --large 50000 --only server")).in_quiet(),
     verifying("verify-scopes", || verify(14, "--duration 40s --scopes --sites 1 --servers 6")),
     verifying("verify-holds", || verify(14, "--holds --duration 40s --sites 1 --only freeze")),
     verifying("verify-absences", || verify(6, "--duration 35s --absences --nodes 5")),
-    verifying("verify-restores", || verify(7, "--restores --duration 190s")),
+    verifying("verify-restores", || verify(7, "--restores --duration 190s")).cores(4),
     verifying("verify-restores-5", || verify(8, "--restores --duration 190s --nodes 5 --clock none")),
     verifying("verify-no-clock", || verify(9, "--clock none --duration 220s")),
     verifying("verify-sites-no-clock", || verify(15, "--clock none --duration 45s --sites 1 --distances 85ms --only 'all relays'")),
-    verifying("verify-witnesses", || verify(16, "--clock none --duration 60s --sites 1 --distances 85ms --separate-hosts --holds --checks 2000")),
+    verifying("verify-witnesses", || verify(16, "--clock none --duration 60s --sites 1 --distances 85ms --separate-hosts --holds --checks 2000")).cores(6),
     CONSOLE,
     // Packaging rewrites files that the SDKs' tests use, so it must come before their builds.
     dist::SERVERS,
@@ -117,7 +117,7 @@ const CONSOLE: Stage = Stage::timed("console", || {
 .needs(&[CHROMIUM])
 .after(&[BINARIES, CONSOLE_TOOLS]);
 
-/// A run uses 2 to 4 cores on average, and it is held to 250 ms.
+/// A run is held to 250 ms, so it weighs about twice the cores that it uses on average.
 const fn verifying(name: &'static str, run: fn() -> Result<()>) -> Stage {
     with_binaries(name, run).cores(7)
 }

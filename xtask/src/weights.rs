@@ -1,6 +1,7 @@
 //! The Rust tests that need more than one core, or take so long that they must start early.
 
-/// Its overload has 256 busy threads, which no weight can make room for.
+/// Its overload has 256 busy threads, which no weight can make room for. They yield to other tests,
+/// and so its 5 million changes get only the cores that its weight keeps free.
 const FLOOD: &str = "harness/cluster bench::it_plays_scenarios";
 
 /// The start of a test's name as `target/logs/times.tsv` gives it, and its weight in cores.
@@ -23,8 +24,6 @@ const LISTED: &[(&str, usize)] = &[
     ("condition/conditions ", 1),
     ("index/inforce_index interleavings::", 1),
     ("ledger/ledger histories::", 1),
-    (FLOOD, 8),
-    ("harness/cluster ", 3),
     ("worker/worker stress::", 4),
     ("cli/cluster adaptive_leases::", 3),
     ("cli/cluster agents::", 3),
@@ -36,16 +35,21 @@ const LISTED: &[(&str, usize)] = &[
     ("cli/cluster roster::", 2),
     ("cli/cluster disks::histories::", 1),
     ("cli/cluster foundings::", 1),
+    (FLOOD, 16),
+    ("harness/cluster ", 3),
     ("cli/cluster archives::", 1),
     ("cli/cluster undoing::", 1),
     ("cli/cluster ", 1),
     ("log/cluster ", 1),
 ];
 
+/// The rank of all other tests, which are quick.
+pub(crate) const UNLISTED: usize = usize::MAX;
+
 /// A test's rank and weight. Rank 0 is for the stages that run as one job, which are longer still.
 pub(crate) fn of(test: &str) -> (usize, usize) {
     let place = LISTED.iter().position(|(start, _)| test.starts_with(start));
-    place.map_or((usize::MAX, 1), |place| (place + 1, LISTED[place].1))
+    place.map_or((UNLISTED, 1), |place| (place + 1, LISTED[place].1))
 }
 
 /// What to put before a test's command, so that a flood of its threads delays no other test.
