@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 7 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 9 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 487 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
@@ -520,6 +520,8 @@ A promise about time or recovery was broken.
 | [A forced `init` that began as its nodes came up did not listen, and servers refused until a release](founding_does_not_listen.md) | mended |
 | [`status` and `doctor` call a healthy relay lagging](busy_relay_is_called_lagging.md) | mended |
 | [A distant site refuses checks when all its relays fall silent](distant_site_refuses_without_relays.md) | mended |
+| [A large site is slow to leave relays that have lost the nodes](large_site_leaves_its_relays_slowly.md) | **open** |
+| [Slow plans of a large request delay small writes](slow_plans_delay_small_writes.md) | **open** |
 | [Dead addresses delay a server's download](dead_addresses_delay_a_download.md) | mended |
 | [A held script's job was killed without SIGTERM](held_job_gets_no_sigterm.md) | mended |
 | [One application's holds can cost the others on its server](holds_crowd_a_server.md) | mended |

@@ -59,6 +59,20 @@ fn a_site_of_any_size_refuses_nothing_when_its_relays_lose_the_nodes() {
 }
 
 #[test]
+#[should_panic(expected = "it is slower than a small site")]
+fn known_issue_a_large_site_is_slow_to_leave_relays_that_have_lost_the_nodes() {
+    for trusts_clock in [true, false] {
+        for (servers, round_trip) in [(48, 2), (48, 200), (200, 85)] {
+            let (mut world, _) = site_of(servers, round_trip, trusts_clock);
+            cut_relays_from_nodes(&mut world);
+            world.keep_writing(ms(50), ms(6_000));
+            let lapse = world.longest_lapse(0..servers);
+            assert!(lapse < ms(120 + 2 * round_trip), "it is slower than a small site: {lapse:?}");
+        }
+    }
+}
+
+#[test]
 fn a_large_site_that_has_turned_to_the_nodes_outlives_one_of_those() {
     let (mut world, _) = site_of(100, 20, true);
     cut_relays_from_nodes(&mut world);
@@ -78,6 +92,29 @@ fn a_large_site_replaces_its_links_to_a_dead_node_before_it_needs_them() {
     world.run(ms(3_000));
     let lapse = world.longest_lapse(0..100);
     assert!(lapse < ms(160), "{lapse:?}");
+}
+
+/// The longest lapse in a large site whose relays lose the nodes 9 s after one of those has died.
+fn lapse_soon_after_a_node_died() -> Duration {
+    let (mut world, _) = site_of(100, 20, true);
+    world.freeze_machine(0);
+    world.run(ms(9_000));
+    cut_relays_from_nodes(&mut world);
+    world.run(ms(3_000));
+    world.longest_lapse(0..100)
+}
+
+#[test]
+fn a_large_site_refuses_nothing_if_its_relays_lose_the_nodes_soon_after_one_has_died() {
+    let lapse = lapse_soon_after_a_node_died();
+    assert!(lapse < GRACE_PERIOD, "{lapse:?}");
+}
+
+#[test]
+#[should_panic(expected = "checks wait for long")]
+fn known_issue_a_large_site_is_slow_to_replace_its_links_to_a_dead_node() {
+    let lapse = lapse_soon_after_a_node_died();
+    assert!(lapse < ms(160), "checks wait for long: {lapse:?}");
 }
 
 /// How many messages the nodes' relays are sent by the site's caches in `span`, and how often those move.
