@@ -140,6 +140,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Holds](holds.md) | Each cache's tally of the sessions that a write closed travels ahead of its report, and only that write waits. | stands |
 | [Servers that fall silent with a session open](missing-servers.md) | The log records each agent before its first hold, and keeps it until it reports or is struck off. | stands |
 | [Receipts](receipts.md) | Every node works out each write's receipt from the state before the write. | partly replaced by [verdicts](verdicts.md) |
+| [Cheaper receipts for bursts](cheaper-receipts.md) | A receipt asks once whether a set is empty, and allocates less. | stands |
 | [Verdicts](verdicts.md) | A change counts as unchecked until a search has proved its effect. | stands |
 | [True verdicts](true-verdicts.md) | `verified` means that a removal hit, left nothing and let nobody in. | partly replaced by [proved verdicts](proved-verdicts.md) |
 | [Proved verdicts](proved-verdicts.md) | `verified` needs a proof, and a search may only lower it. | stands |

@@ -54,3 +54,16 @@ A second reader, a model that wrote none of these changes, compared the existing
 | Room | An agent takes a tenth more memory while it loads. A node's disk needs 2.5 bases and not 2, and 3 more in a catch-up and not 2. | **Higher needs.** |
 
 [Where the promises end](../../../docs/not-promised.md) still says that a restore misses a server that has restarted since its backup. That is mended.
+
+## After CI had refused `79a578e2`
+
+The author of these changes lists them. Nobody else has read them yet.
+
+| test | change |
+| --- | --- |
+| The first two loosened tests above | Their old scenes and bounds are back, as [expected failures](../large_site_leaves_its_relays_slowly.md). A new test holds the lost scene to the grace period. |
+| `a_release_waits_for_the_later_requests_that_an_undo_has_dropped_or_misdirected` | It stops its archiver before the restore, as its neighbours do. Its assertions stand. |
+| `processes_count_exactly_what_threads_do` | It compares 25 seeds and not 920, so rare counts are compared as 0. The 3,000 seeds now go through the command, which fails if any count is lost. |
+| `a_batch_that_proves_too_little_fails` | It runs the command. |
+| `no_light_test_passes_a_heavy_one` | Three tests of the schedule's new rule replace it. |
+| The mutants `disbanding-lifts-a-block` and `suspend-misses-typed-user` | They have new anchors. |
