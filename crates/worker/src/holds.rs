@@ -126,6 +126,12 @@ impl Holds {
         }
     }
 
+    /// Waits until the agent has heard of every hold that has been dropped. For a process that is about to exit.
+    pub fn flush(&self) {
+        let stream = self.stream.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        stream.inspect(|it| it.flush());
+    }
+
     fn stream(&self) -> Result<Arc<Stream>, HoldError> {
         let slot = || self.stream.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(stream) = slot().clone().filter(|it| it.is_open()) {

@@ -27,7 +27,13 @@ pub(super) struct Stream {
     connection: UnixStream,
     tags: AtomicU64,
     callbacks: Arc<Callbacks>,
-    ended: Sender<String>,
+    ended: Sender<Ended>,
+}
+
+enum Ended {
+    Hold(String),
+    /// It is dropped once the agent has heard of all before it.
+    Flush(#[expect(dead_code, reason = "its end is the signal")] Sender<()>),
 }
 
 /// Those that are open, by tag, with their callbacks unless they have been told to end.
@@ -82,7 +88,14 @@ impl Stream {
         }
         self.callbacks.remove(tag);
         if let Some(hold) = hold {
-            _ = self.ended.send(hold);
+            _ = self.ended.send(Ended::Hold(hold));
+        }
+    }
+
+    pub(super) fn flush(&self) {
+        let (flush, flushed) = mpsc::channel();
+        if self.owner == process::id() && self.ended.send(Ended::Flush(flush)).is_ok() {
+            _ = flushed.recv();
         }
     }
 }
@@ -120,12 +133,12 @@ impl Callbacks {
 
 /// A stream that breaks, or is silent for the grace period, takes all its sessions with it. A silent one
 /// stays open for as long as any of them does, since to hang up would tell the agent that they have ended.
-fn listen(mut events: Events, callbacks: &Callbacks, ended: &Sender<String>) {
+fn listen(mut events: Events, callbacks: &Callbacks, ended: &Sender<Ended>) {
     loop {
         match events.next() {
             Ok(Event::Revoked { hold, tag, position, reason }) => {
                 if !callbacks.revoke(tag, Revocation { reason, position: Some(position) }) {
-                    _ = ended.send(hold);
+                    _ = ended.send(Ended::Hold(hold));
                 }
             }
             Ok(_) => {}
@@ -148,9 +161,13 @@ fn call(callback: Option<Callback>, revocation: Revocation) {
 }
 
 /// A confirmation that is lost errs on the safe side: its hold counts as unconfirmed.
-fn confirm(socket: &Socket, ended: &Receiver<String>) {
+fn confirm(socket: &Socket, ended: &Receiver<Ended>) {
     for first in ended {
-        let holds = Vec::from_iter(iter::once(first).chain(ended.try_iter()).take(MAX_DELETED));
-        _ = socket.delete(&holds);
+        let batch = Vec::from_iter(iter::once(first).chain(ended.try_iter()).take(MAX_DELETED));
+        let hold = |it: &Ended| if let Ended::Hold(hold) = it { Some(hold.clone()) } else { None };
+        let holds = Vec::from_iter(batch.iter().filter_map(hold));
+        if !holds.is_empty() {
+            _ = socket.delete(&holds);
+        }
     }
 }
