@@ -10,7 +10,7 @@ use inforce_api::{
     Check, CheckReply, CheckRequest, ChecksReply, ChecksRequest, FallbackChecks, Given, Problem,
     ProblemKind, Verdict,
 };
-use inforce_http::Failures;
+use inforce_http::{Failures, until_readable};
 use inforce_protocol::Token;
 use inforce_worker::{
     Answered, Began, CheckError, Demand, FALLBACK_HEADER, Proof, Question, Refusal, Reply, Scope,
@@ -19,7 +19,6 @@ use inforce_worker::{
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::api::{Api, Caller, Shared};
-use crate::replies::ready;
 
 pub(crate) const CHECK: &str = "check";
 pub(crate) const FALLBACK: &str = "fallback";
@@ -221,7 +220,7 @@ impl Api {
             *began = noted;
             if refusal == Refusal::Unconfirmed {
                 if let Some(readiness) = self.cache.readiness(began) {
-                    ready(readiness).await;
+                    until_readable(readiness.socket, readiness.within).await;
                     continue;
                 }
                 // A new receiver has seen nothing, so a round that was confirmed just now wakes it.

@@ -14,7 +14,6 @@ mod holds;
 mod openfga;
 mod plans;
 mod probe_report;
-mod replies;
 mod routes;
 mod threads;
 

@@ -10,9 +10,10 @@ use std::{fmt, io};
 
 use inforce_link::FileBudget;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UnixListener, UnixSocket, UnixStream};
+use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
-use crate::tls::{Tls, TlsFiles};
+use crate::tls::{Clients, Tls, TlsFiles};
 use crate::{Drain, keeper};
 
 /// Room for a burst of new connections, which the kernel would otherwise make wait a second.
@@ -83,7 +84,7 @@ pub enum ListenError {
 pub struct Listener {
     socket: Either<TcpListener, UnixListener>,
     endpoint: Endpoint,
-    pub(crate) tls: Option<Tls>,
+    tls: Option<Tls>,
     pub(crate) max_connections: usize,
     pub(crate) drain: Drain,
 }
@@ -91,12 +92,30 @@ pub struct Listener {
 impl Listener {
     /// Binds `endpoint`, within a tokio runtime. Without `tls`, the endpoint must be local.
     pub fn bind(endpoint: &Endpoint, tls: Option<TlsFiles>) -> Result<Self, ListenError> {
-        Self::on(None, endpoint, tls)
+        Self::on(None, endpoint, tls, Clients::Any)
     }
 
     /// The same, but under systemd the socket outlasts a restart. A process has one such listener.
     pub fn bind_lasting(endpoint: &Endpoint, tls: Option<TlsFiles>) -> Result<Self, ListenError> {
-        let listener = Self::on(keeper::take(Some(endpoint)), endpoint, tls)?;
+        Self::lasting(endpoint, tls, Clients::Any)
+    }
+
+    /// The same again, for a caller that will [`accept`](Self::accept) a proxy's connections and speak
+    /// HTTP/1 on them. With `client_ca`, a handshake needs a certificate from an authority in that file.
+    pub fn bind_for_proxies(
+        endpoint: &Endpoint,
+        tls: Option<TlsFiles>,
+        client_ca: Option<PathBuf>,
+    ) -> Result<Self, ListenError> {
+        Self::lasting(endpoint, tls, Clients::Proxies(client_ca))
+    }
+
+    fn lasting(
+        endpoint: &Endpoint,
+        tls: Option<TlsFiles>,
+        clients: Clients,
+    ) -> Result<Self, ListenError> {
+        let listener = Self::on(keeper::take(Some(endpoint)), endpoint, tls, clients)?;
         match &listener.socket {
             Either::Left(socket) => keeper::leave(socket.as_fd()),
             Either::Right(socket) => keeper::leave(socket.as_fd()),
@@ -113,11 +132,12 @@ impl Listener {
         inherited: Option<Either<TcpListener, UnixListener>>,
         endpoint: &Endpoint,
         tls: Option<TlsFiles>,
+        clients: Clients,
     ) -> Result<Self, ListenError> {
         if tls.is_none() && !endpoint.is_local() {
             return Err(ListenError::Unencrypted(endpoint.clone()));
         }
-        let tls = tls.map(Tls::load).transpose()?;
+        let tls = tls.map(|files| Tls::load(files, clients)).transpose()?;
         let bound = match (inherited, endpoint) {
             (Some(socket), _) => Ok((endpoint.clone(), socket)),
             (None, Endpoint::Tcp(address)) => bind_tcp(*address)
@@ -145,6 +165,11 @@ impl Listener {
     /// Where it listens, with the port that the system chose if none was asked for.
     pub fn endpoint(&self) -> &Endpoint {
         &self.endpoint
+    }
+
+    /// What makes the handshake of a new connection, if it has TLS.
+    pub fn acceptor(&self) -> Option<TlsAcceptor> {
+        self.tls.as_ref().map(Tls::acceptor)
     }
 
     /// The next connection as it is, with no TLS and no budget.

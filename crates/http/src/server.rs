@@ -23,7 +23,6 @@ use tokio_util::either::Either;
 use crate::budget::{Accounts, Budget, Connection};
 use crate::exchange::{Exchange, WINDOW_BYTES, over_budget};
 use crate::lobby::Lobby;
-use crate::tls::Tls;
 use crate::{Dispatch, Drain, Listener, Peer, TcpEnds};
 
 /// Enough for an identity provider's token that lists many groups.
@@ -59,7 +58,7 @@ impl Listener {
         let accepted = stream::repeat(()).then(|()| self.accept_into(&accounts));
         let host = |Accepted { stream, connection, file }| {
             let server = Arc::clone(&server);
-            let tls = self.tls.as_ref().map(Tls::acceptor);
+            let tls = self.acceptor();
             let lobby = Arc::<Lobby>::default();
             let open = self.drain.connections.token();
             Arc::clone(&lobby).host(async move {
