@@ -39,7 +39,7 @@ const AREAS: &[Area] = &[
     Area {
         name: "holds",
         about: "open sessions and scopes",
-        stages: "verify-holds verify-scopes",
+        stages: "verify-holds verify-scopes guard",
         packages: "protocol worker",
         topics: "sessions scopes",
     },

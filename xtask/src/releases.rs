@@ -16,14 +16,14 @@ macro_rules! last_release {
 }
 
 /// Has that release's `inforce` and `inforce-lab`, once they are built.
-const FOLDER: &str = concat!("target/releases/", last_release!());
+pub(crate) const FOLDER: &str = concat!("target/releases/", last_release!());
 
 const HISTORY: Need = Need::Machine {
     what: "the last release's commit, which a shallow clone lacks: run `git fetch --unshallow`",
     probe: concat!("git cat-file -e ", last_release!()),
 };
 
-const LAST_RELEASE: Stage =
+pub(crate) const LAST_RELEASE: Stage =
     Stage::in_lane(DEBUG, "build the last release", build).needs(&[HISTORY]).cores(6);
 
 pub(crate) const UPGRADE: Stage =

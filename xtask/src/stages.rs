@@ -60,6 +60,7 @@ pub(crate) const STAGES: &[Stage] = &[
     Stage::tests("unit", UNIT).after(&[UNIT_TESTS]).quick(),
     // Its build comes after those that more tests wait for.
     releases::UPGRADE,
+    standards::GUARD,
     // Nothing waits for these, so they come last in their lanes.
     lints::FMT,
     lints::TIDY,

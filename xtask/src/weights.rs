@@ -13,6 +13,7 @@ const LISTED: &[(&str, usize)] = &[
     ("cli/cluster deployment::", 2),
     ("cli/cluster outside::proxies::", 1),
     ("cli/cluster outside::", 2),
+    ("cli/cluster sessions::guard::outside::", 3),
     ("cli/cluster monitoring::", 2),
     ("cli/cluster guests::", 3),
     ("oracle/seeds ", 4),

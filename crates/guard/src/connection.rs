@@ -7,11 +7,12 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io::{self, Cursor};
-use std::pin::pin;
+use std::pin::{Pin, pin};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use hyper::server::conn::http1::Builder;
@@ -20,10 +21,12 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use inforce_worker::Hold;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink, split};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::body::READ_AHEAD_BYTES;
+use crate::door::KNOWN_WITHIN;
 use crate::permit::Permit;
 use crate::rejection::Rejection;
 use crate::side::Side;
@@ -42,7 +45,8 @@ const LINGER_IF_HELD: Duration = Duration::from_secs(60);
 
 const REVOKED_WITHIN: Duration = Duration::from_secs(1);
 
-const TUNNEL_BUFFER_BYTES: usize = 8 << 10;
+/// A tunnel's buffer grows from this while its reads fill it, since each read costs a check.
+const TUNNEL_BUFFER_BYTES: usize = 2 << 10;
 
 const FULL: &[u8] = b"HTTP/1.1 503 Service Unavailable\r\n\
     Retry-After: 1\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
@@ -57,6 +61,10 @@ pub(crate) struct Connection {
     pub(crate) link: Mutex<Option<Link>>,
     /// Set once the application has agreed to a WebSocket.
     pub(crate) upgraded: OnceLock<Arc<Permit>>,
+    /// Whether it has shown the front proxy's secret, if there is one.
+    pub(crate) is_known: AtomicBool,
+    /// Whether it carries a stream of events, which a drain would wait for in vain.
+    pub(crate) is_endless: AtomicBool,
     held: Mutex<Option<Arc<Held>>>,
 }
 
@@ -69,6 +77,8 @@ struct Held {
 
 pub(crate) async fn serve(guard: Arc<Guard>, client: Side) {
     let connection = Arc::new(Connection {
+        is_known: (!guard.door.has_secret()).into(),
+        is_endless: false.into(),
         guard,
         cut: client.cut.clone(),
         links: TaskTracker::new(),
@@ -88,7 +98,6 @@ pub(crate) async fn serve(guard: Arc<Guard>, client: Side) {
 }
 
 pub(crate) async fn turn_away(mut client: Side) {
-    tracing::warn!("a connection was turned away, since --max-connections are open");
     if client.write_all(FULL).await.is_ok() {
         linger(&mut client, LINGER).await;
     }
@@ -105,9 +114,10 @@ impl Connection {
         *self.held.lock() = Some(Arc::clone(&held));
         let unless_released = Arc::downgrade(&held);
         let cut = self.cut.clone();
-        let on_revoked = move || {
+        let on_revoked = move |why| {
             // After a release the connection may be serving somebody else.
             if let Some(held) = unless_released.upgrade() {
+                held.permit.end(why);
                 cut.cancel();
                 held.revoked.cancel();
             }
@@ -124,6 +134,36 @@ impl Connection {
     }
 
     async fn converse(self: &Arc<Self>, client: Side) {
+        // Its own, since each poll of a token takes that token's lock.
+        let stop = self.guard.drain.has_lingered.child_token();
+        // Boxed, so that a WebSocket does not keep the memory of its handshake.
+        let Some((mut client, early)) = Box::pin(self.speak_http(client, &stop)).await else {
+            return;
+        };
+        let link = self.link.lock().take();
+        match (self.upgraded.get(), link) {
+            (Some(permit), Some(link)) => {
+                // It must outlive the cut, or its sockets would be closed in good order.
+                let mut tunnel = pin!(self.tunnel(permit, client, early, link));
+                tokio::select! {
+                    biased;
+                    _ = &mut tunnel => {}
+                    () = stop.cancelled() => self.cut.cancel(),
+                }
+            }
+            (_, link) => {
+                drop(link);
+                linger(&mut client, if self.is_held() { LINGER_IF_HELD } else { LINGER }).await;
+            }
+        }
+    }
+
+    /// Gives the client back after its last request, with what came behind that, unless it has been cut.
+    async fn speak_http(
+        self: &Arc<Self>,
+        client: Side,
+        stop: &CancellationToken,
+    ) -> Option<(Side, Vec<u8>)> {
         let service = service_fn(|request| {
             exchange::answer(Arc::clone(self), request).map(Ok::<_, Infallible>).boxed()
         });
@@ -134,22 +174,26 @@ impl Connection {
             .max_headers(MAX_HEADERS)
             .preserve_header_case(true)
             .serve_connection(TokioIo::new(client), service);
-        let served = poll_fn(|context| http.poll_without_shutdown(context)).await;
-        if served.is_err() && self.is_held() {
-            return self.cut.cancel();
+        let mut stopped = pin!(stop.cancelled().fuse());
+        let mut probation = pin!(sleep(KNOWN_WITHIN));
+        let served = poll_fn(|context| {
+            if !self.is_known.load(Relaxed) && probation.as_mut().poll(context).is_ready() {
+                self.cut.cancel();
+            }
+            if stopped.as_mut().poll(context).is_ready() {
+                match self.is_endless.load(Relaxed) {
+                    true => self.cut.cancel(),
+                    false => Pin::new(&mut http).graceful_shutdown(),
+                }
+            }
+            http.poll_without_shutdown(context)
+        });
+        if served.await.is_err() && self.is_held() {
+            self.cut.cancel();
+            return None;
         }
         let parts = http.into_parts();
-        let mut client = parts.io.into_inner();
-        let link = self.link.lock().take();
-        match (self.upgraded.get(), link) {
-            (Some(permit), Some(link)) => {
-                _ = self.tunnel(permit, client, parts.read_buf, link).await;
-            }
-            (_, link) => {
-                drop(link);
-                linger(&mut client, if self.is_held() { LINGER_IF_HELD } else { LINGER }).await;
-            }
-        }
+        Some((parts.io.into_inner(), parts.read_buf.to_vec()))
     }
 
     /// Passes a WebSocket's bytes both ways. `early` is what came behind the client's request.
@@ -157,14 +201,14 @@ impl Connection {
         &self,
         permit: &Arc<Permit>,
         client: Side,
-        early: Bytes,
+        early: Vec<u8>,
         link: Link,
     ) -> io::Result<()> {
-        let application = link.driver.await?.map_err(io::Error::other)?;
+        let (application, eager) = link.into_socket().await?;
         let (from_client, to_client) = split(client);
-        let (from_application, to_application) = split(application.io.into_inner());
+        let (from_application, to_application) = split(application);
         let from_client = Cursor::new(early).chain(from_client);
-        let from_application = Cursor::new(application.read_buf).chain(from_application);
+        let from_application = Cursor::new(eager).chain(from_application);
         let up = pin!(self.pass(permit, from_client, to_application));
         let down = pin!(self.pass(permit, from_application, to_client));
         let other = match select(up, down).await {
@@ -185,7 +229,11 @@ impl Connection {
             while from.read_buf(&mut buffer).await? > 0 {
                 permit.confirm().await.map_err(io::Error::other)?;
                 to.write_all(&buffer).await?;
+                to.flush().await?;
+                let wanted = (4 * buffer.len()).clamp(TUNNEL_BUFFER_BYTES, READ_AHEAD_BYTES);
                 buffer.clear();
+                buffer.shrink_to(4 * wanted);
+                buffer.reserve_exact(wanted);
             }
             _ = to.shutdown().await;
             io::Result::Ok(())

@@ -1,34 +1,26 @@
 //! One request and its reply.
 
-use std::error::Error;
+use std::future::pending;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
-use futures_util::{StreamExt, stream};
-use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full, StreamBody};
-use hyper::body::{Body as _, Frame, Incoming};
-use hyper::header::{CONNECTION, HeaderValue};
+use http_body_util::BodyExt;
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{CONNECTION, CONTENT_TYPE, HeaderValue};
+use hyper::http::request::Parts;
 use hyper::{Request, Response, StatusCode, Version};
 use tokio::time::{Instant, timeout};
-use tokio_util::sync::CancellationToken;
 
+use crate::body::{Body, SHORT_BYTES, SHORT_TIME, Start, whole};
 use crate::connection::Connection;
-use crate::headers::{self, Asked};
 use crate::path::Target;
-use crate::permit::Permit;
+use crate::permit::{Claim, Permit};
+use crate::records::Asked;
 use crate::rejection::Rejection;
-use crate::routes::is_unambiguous;
+use crate::routes::{Routes, is_unambiguous};
 use crate::upstream::Link;
-
-/// An exchange takes a hold if a body is larger, or if the reply's head or its body takes longer.
-const SHORT_BYTES: usize = 64 << 10;
-const SHORT_TIME: Duration = Duration::from_millis(20);
-
-type BodyError = Box<dyn Error + Send + Sync>;
-pub(crate) type Body = UnsyncBoxBody<Bytes, BodyError>;
+use crate::{Guard, headers};
 
 pub(crate) async fn answer(
     connection: Arc<Connection>,
@@ -37,20 +29,34 @@ pub(crate) async fn answer(
     // A request that kept its hold was its connection's last, so that no other runs under that hold.
     if connection.is_held() {
         connection.cut.cancel();
-        return Rejection::Refused.reply().map(whole);
+        return pending().await;
     }
     let version = request.version();
-    let mut reply = forward(&connection, request).await.unwrap_or_else(|rejection| {
-        connection.link.lock().take();
-        rejection.reply().map(whole)
-    });
+    let mut reply = match forward(&connection, request).await {
+        Ok(reply) => reply,
+        Err(_) if connection.cut.is_cancelled() => return pending().await,
+        Err(rejection) => {
+            if rejection == Rejection::NoApplication {
+                connection.guard.judge.records.no_application.inc();
+            }
+            connection.link.lock().take();
+            rejection.reply().map(whole)
+        }
+    };
     // In any other version, hyper would keep a connection of HTTP/1.0 alive against the header.
     *reply.version_mut() = version;
-    if connection.is_held() && connection.upgraded.get().is_none() {
-        let headers = reply.headers_mut();
-        headers.insert(CONNECTION, HeaderValue::from_static("close"));
+    if connection.upgraded.get().is_some() {
+        return reply;
+    }
+    let headers = reply.headers_mut();
+    if connection.is_held() {
         // Or nginx would read ahead, and go on serving a slow client from its disk after the cut.
         headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+        let kind = headers.get(CONTENT_TYPE).map(HeaderValue::as_bytes).unwrap_or_default();
+        connection.is_endless.store(kind.starts_with(b"text/event-stream"), Relaxed);
+    }
+    if connection.is_held() || connection.guard.drain.has_begun() {
+        headers.insert(CONNECTION, HeaderValue::from_static("close"));
     }
     reply
 }
@@ -59,33 +65,36 @@ async fn forward(
     connection: &Connection,
     request: Request<Incoming>,
 ) -> Result<Response<Body>, Rejection> {
-    let guard = &connection.guard;
-    let proof = guard.judge.prove();
-    let (mut head, body) = request.into_parts();
-    if !is_unambiguous(&head.method) {
-        return Err(Rejection::Ambiguous("a method is in capitals"));
-    }
-    let target = Target::of(&head.uri)?;
+    let Guard { door, routes, judge, .. } = &*connection.guard;
+    let (mut head, mut body) = request.into_parts();
     let has_body = !body.is_end_stream();
-    let Asked { subject, is_websocket } =
-        headers::pass_request(&mut head.headers, &guard.routes.subject_header, has_body)?;
-    let claim = guard.routes.claim(&subject, &head.method, &target.segments);
-    let permit = Permit::obtain(&guard.judge, claim.ok_or(Rejection::NoRoute)?, proof).await?;
+    let mut asked = Asked { method: head.method.clone(), uri: head.uri.clone(), subject: None };
+    let reject = |rejection: &Rejection| judge.records.reject(&asked, *rejection);
+    door.take_secret(&mut head.headers).inspect_err(reject)?;
+    connection.is_known.store(true, Relaxed);
+    let is_websocket = headers::pass_request(&mut head.headers, has_body).inspect_err(reject)?;
     let is_long = is_websocket || body.size_hint().upper().is_none_or(|it| it > SHORT_BYTES as u64);
+    let claim = claim(routes, &mut head);
+    asked.subject = head.headers.get(&routes.subject_header).cloned();
+
+    // A short body is read first, so that one check serves the whole request.
+    let start = if is_long { Ok(Start::default()) } else { Start::of(&mut body).await };
+    let start = start.map_err(|_| Rejection::Ambiguous("the body has broken off"))?;
+    let permit = Permit::obtain(judge, asked, claim).await?;
     if is_long {
         connection.hold(&permit).await?;
     }
-
-    head.uri = target.uri;
     head.version = Version::HTTP_11;
-    let body =
-        if has_body { checked(Bytes::new(), body, &permit, &connection.cut) } else { whole("") };
+    let body = start.followed_by(body, &permit, &connection.cut);
     let mut sending = pin!(send(connection, Request::from_parts(head, body)));
     let reply = match timeout(SHORT_TIME, &mut sending).await {
         Ok(reply) => reply,
         Err(_) => tokio::try_join!(sending, connection.hold(&permit)).map(|(reply, ())| reply),
     };
     let (mut head, body) = reply?.into_parts();
+    if !headers::has_plain_coding(&head.headers) {
+        return Err(no_application("it used a transfer coding other than `chunked`"));
+    }
     headers::remove_those_of_one_hop(&mut head.headers);
     let body = if head.status != StatusCode::SWITCHING_PROTOCOLS {
         pass_reply(connection, &permit, body, is_long).await?
@@ -101,6 +110,18 @@ async fn forward(
         connection.link.lock().take();
     }
     Ok(Response::from_parts(head, body))
+}
+
+/// What must be allowed for a request. Its head is left as the application must see it.
+fn claim(routes: &Routes, head: &mut Parts) -> Result<Claim, Rejection> {
+    headers::remove_the_misleading(&mut head.headers, &routes.subject_header);
+    if !is_unambiguous(&head.method) || headers::overrides_the_method(&head.headers) {
+        return Err(Rejection::Ambiguous("a method is in capitals, and no header may override it"));
+    }
+    let Target { segments, uri } = Target::of(&head.uri)?;
+    head.uri = uri;
+    let subject = headers::subject(&head.headers, &routes.subject_header)?;
+    routes.claim(subject, &head.method, &segments).ok_or(Rejection::NoRoute)
 }
 
 async fn send(
@@ -126,20 +147,14 @@ async fn pass_reply(
     mut body: Incoming,
     is_long: bool,
 ) -> Result<Body, Rejection> {
-    let mut first = Vec::new();
-    let gather = async {
-        while first.len() as u64 + body.size_hint().lower() <= SHORT_BYTES as u64 {
-            let Some(frame) = body.frame().await else { return Ok(true) };
-            first.extend(frame.map_err(no_application)?.into_data().unwrap_or_default());
-        }
-        Ok(false)
-    };
-    if is_long || !timeout(SHORT_TIME, gather).await.unwrap_or(Ok(false))? {
+    let start = if is_long { Ok(Start::default()) } else { Start::of(&mut body).await };
+    let start = start.map_err(no_application)?;
+    if !start.is_whole {
         connection.hold(permit).await?;
         permit.confirm().await?;
         // The link ends with the reply, or an upload that nobody reads would keep the connection open.
         let link = connection.link.lock().take();
-        let body = checked(first.into(), body, permit, &connection.cut).map_frame(move |frame| {
+        let body = start.followed_by(body, permit, &connection.cut).map_frame(move |frame| {
             let _owned = &link;
             frame
         });
@@ -150,23 +165,7 @@ async fn pass_reply(
     if let Some(link) = &mut *connection.link.lock() {
         link.idle_since = Instant::now();
     }
-    Ok(whole(first))
-}
-
-/// `first`, which has been checked, and then each piece of `rest` once it has been. So is the body's end,
-/// which may be what commits an upload.
-fn checked(first: Bytes, rest: Incoming, permit: &Arc<Permit>, cut: &CancellationToken) -> Body {
-    let state = (rest, Arc::clone(permit), cut.clone());
-    let rest = stream::try_unfold(state, async |(mut rest, permit, cut)| {
-        let frame = rest.frame().await.transpose().inspect_err(|_| cut.cancel())?;
-        permit.confirm().await.inspect_err(|_| cut.cancel())?;
-        Ok::<_, BodyError>(frame.map(|frame| (frame, (rest, permit, cut))))
-    });
-    StreamBody::new(stream::iter([Ok(Frame::data(first))]).chain(rest)).boxed_unsync()
-}
-
-fn whole(bytes: impl Into<Bytes>) -> Body {
-    Full::new(bytes.into()).map_err(BodyError::from).boxed_unsync()
+    Ok(start.followed_by(body, permit, &connection.cut))
 }
 
 fn no_application(error: impl ToString) -> Rejection {

@@ -25,39 +25,16 @@ const OTHER_PATHS: [&str; 2] = ["x-original-url", "x-rewrite-url"];
 /// And these for the method.
 const OTHER_METHODS: [&str; 3] = ["x-http-method-override", "x-http-method", "x-method-override"];
 
-/// What a request's headers said.
-pub(crate) struct Asked {
-    pub(crate) subject: String,
-    pub(crate) is_websocket: bool,
-}
-
-/// Rewrites a request's headers for the application.
-pub(crate) fn pass_request(
-    headers: &mut HeaderMap,
-    subject_header: &HeaderName,
-    has_body: bool,
-) -> Result<Asked, Rejection> {
-    let coding = only(headers, &TRANSFER_ENCODING)?.cloned();
-    if coding.as_ref().is_some_and(|it| !it.as_bytes().eq_ignore_ascii_case(b"chunked")) {
-        return Err(Rejection::Ambiguous("the only transfer coding is `chunked`"));
+/// Rewrites a request's headers for the application, and says whether it asks for a WebSocket.
+pub(crate) fn pass_request(headers: &mut HeaderMap, has_body: bool) -> Result<bool, Rejection> {
+    if !has_plain_coding(headers) {
+        return Err(Rejection::Ambiguous("the only transfer coding is `chunked`, given once"));
     }
     // No other upgrade passes. One to HTTP/2 would carry requests that nobody checks.
     let is_websocket = !has_body
         && tokens(headers, &CONNECTION).any(|it| it.eq_ignore_ascii_case("upgrade"))
         && tokens(headers, &UPGRADE).any(|it| it.eq_ignore_ascii_case("websocket"));
     remove_those_of_one_hop(headers);
-
-    let is_among = |name: &HeaderName, others: &[&str]| others.iter().any(|it| is_alike(name, it));
-    if headers.keys().any(|it| is_among(it, &OTHER_METHODS)) {
-        return Err(Rejection::Ambiguous("no header may override the method"));
-    }
-    let misleads = |name: &&HeaderName| {
-        *name != subject_header
-            && (is_alike(name, subject_header.as_str()) || is_among(name, &OTHER_PATHS))
-    };
-    for name in Vec::from_iter(headers.keys().filter(misleads).cloned()) {
-        headers.remove(name);
-    }
     if only(headers, &HOST)?.is_none() {
         headers.insert(HOST, HeaderValue::from_static("localhost"));
     }
@@ -70,19 +47,46 @@ pub(crate) fn pass_request(
             headers.insert(TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
         }
     }
+    Ok(is_websocket)
+}
 
-    let subject = only(headers, subject_header)?.filter(|it| !it.is_empty());
-    let subject = str::from_utf8(subject.ok_or(Rejection::NoSubject)?.as_bytes());
-    let subject = subject.map_err(|_| Rejection::Ambiguous("the subject must be in UTF-8"))?;
-    Ok(Asked { subject: subject.to_owned(), is_websocket })
+/// Removes the headers that an application could take for the subject or the path.
+pub(crate) fn remove_the_misleading(headers: &mut HeaderMap, subject_header: &HeaderName) {
+    let misleads = |name: &&HeaderName| {
+        *name != subject_header
+            && (is_alike(name, subject_header.as_str()) || is_among(name, &OTHER_PATHS))
+    };
+    for name in Vec::from_iter(headers.keys().filter(misleads).cloned()) {
+        headers.remove(name);
+    }
+}
+
+pub(crate) fn overrides_the_method(headers: &HeaderMap) -> bool {
+    headers.keys().any(|it| is_among(it, &OTHER_METHODS))
+}
+
+pub(crate) fn subject<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Result<&'a str, Rejection> {
+    let subject = only(headers, name)?.filter(|it| !it.is_empty()).ok_or(Rejection::NoSubject)?;
+    let subject = str::from_utf8(subject.as_bytes());
+    subject.map_err(|_| Rejection::Ambiguous("the subject must be in UTF-8"))
+}
+
+/// hyper undoes no coding but `chunked`, and the header that would name another does not pass.
+pub(crate) fn has_plain_coding(headers: &HeaderMap) -> bool {
+    let is_plain = |it: &HeaderValue| it.as_bytes().eq_ignore_ascii_case(b"chunked");
+    only(headers, &TRANSFER_ENCODING).is_ok_and(|it| it.is_none_or(is_plain))
 }
 
 pub(crate) fn remove_those_of_one_hop(headers: &mut HeaderMap) {
     if headers.contains_key(TRANSFER_ENCODING) {
         headers.remove(CONTENT_LENGTH);
     }
-    let named = Vec::from_iter(tokens(headers, &CONNECTION).map(str::to_owned));
-    for name in named.iter().map(String::as_str).chain(OF_ONE_HOP) {
+    let named = Vec::from_iter(tokens(headers, &CONNECTION));
+    let is_of_one_hop = |name: &&HeaderName| {
+        OF_ONE_HOP.contains(&name.as_str())
+            || named.iter().any(|it| it.eq_ignore_ascii_case(name.as_str()))
+    };
+    for name in Vec::from_iter(headers.keys().filter(is_of_one_hop).cloned()) {
         headers.remove(name);
     }
 }
@@ -98,7 +102,7 @@ fn only<'a>(
 ) -> Result<Option<&'a HeaderValue>, Rejection> {
     let mut values = headers.get_all(name).into_iter();
     let first = values.next();
-    let why = "the subject, the host or the transfer coding is given twice";
+    let why = "the subject or the host is given twice";
     values.next().map_or(Ok(first), |_| Err(Rejection::Ambiguous(why)))
 }
 
@@ -107,8 +111,13 @@ fn tokens<'a>(headers: &'a HeaderMap, name: &HeaderName) -> impl Iterator<Item =
     values.flat_map(|it| it.split(',')).map(str::trim)
 }
 
+fn is_among(name: &HeaderName, others: &[&str]) -> bool {
+    others.iter().any(|it| is_alike(name, it))
+}
+
 /// CGI and its heirs make one variable of `X-User` and `X_User`.
 fn is_alike(name: &HeaderName, other: &str) -> bool {
     let letter = |byte: u8| byte.is_ascii_alphanumeric().then_some(byte);
-    name.as_str().bytes().map(letter).eq(other.bytes().map(letter))
+    name.as_str().len() == other.len()
+        && name.as_str().bytes().map(letter).eq(other.bytes().map(letter))
 }

@@ -1,17 +1,19 @@
 //! One request's permission: its checks and its hold, neither of which blocks the runtime.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use inforce_worker::{
-    Cache, CheckError, Demand, Hold, HoldError, Holds, Proof, Question, Scope, Terms, Unanswerable,
-    Wait,
+    Cache, CheckError, Decision, Demand, Hold, HoldError, Holds, Question, Refusal, Revocation,
+    Scope, Terms, Unanswerable, Wait,
 };
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
+use tokio_util::task::TaskTracker;
 
+use crate::proofs::Proofs;
+use crate::records::{Asked, Records};
 use crate::rejection::Rejection;
 
 /// Each has a thread and a connection to the agent.
@@ -21,6 +23,7 @@ const HOLDS_TAKEN_AT_ONCE: usize = 32;
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
 
 /// What a route demands of a request.
+#[derive(Clone)]
 pub(crate) struct Claim {
     pub(crate) store: Option<String>,
     pub(crate) subject: String,
@@ -28,109 +31,144 @@ pub(crate) struct Claim {
     pub(crate) resource: String,
 }
 
+impl Claim {
+    fn question(&self) -> Question<'_> {
+        let Self { store, subject, action, resource } = self;
+        Question { subject, action, resource, scope: store.as_deref().map(Scope::new) }
+    }
+}
+
 /// The guard's handles on its server's cache and agent.
 pub(crate) struct Judge {
-    logged: Cache,
-    /// For a request's later checks, which would swamp the decision log.
-    unlogged: Cache,
-    holds: Holds,
+    pub(crate) cache: Arc<Cache>,
+    pub(crate) holds: Holds,
+    pub(crate) records: Records,
+    /// The checks that a guard in shadow makes beside its requests.
+    pub(crate) shadows: TaskTracker,
+    proofs: Proofs,
     taking: Arc<Semaphore>,
 }
 
 impl Judge {
-    pub(crate) fn open(cache: &Path, decision_log: Option<PathBuf>) -> Self {
+    pub(crate) fn open(path: &Path, decision_log: Option<PathBuf>, is_shadow: bool) -> Self {
+        // A request's later checks would swamp the decision log, so the guard writes the lines itself.
+        let cache = Arc::new(Cache::open(path).with_decision_log(None));
         Self {
-            logged: Cache::open(cache).with_decision_log(decision_log),
-            unlogged: Cache::open(cache).with_decision_log(None),
-            holds: Holds::open(cache),
+            proofs: Proofs::start(Arc::clone(&cache)),
+            cache,
+            holds: Holds::open(path),
+            records: Records::new(decision_log, is_shadow),
+            shadows: TaskTracker::new(),
             taking: Arc::new(Semaphore::new(HOLDS_TAKEN_AT_ONCE)),
         }
     }
 
-    /// Q7: begins the proof for the first check of a request whose head has just been read.
-    pub(crate) fn prove(&self) -> Proof {
-        self.logged.prove()
+    /// A request's first check, which is recorded.
+    async fn admit(
+        &self,
+        asked: &Asked,
+        claim: Result<Claim, Rejection>,
+    ) -> Result<Claim, Rejection> {
+        let claim = claim.inspect_err(|&rejection| self.records.lack_claim(asked, rejection))?;
+        let outcome = self.check(&claim).await;
+        let verdict = verdict(outcome);
+        self.records.check(asked, &claim, outcome, verdict);
+        verdict.map(|()| claim)
+    }
+
+    /// It reflects every write that had returned before this call.
+    async fn check(&self, claim: &Claim) -> Result<Decision, CheckError> {
+        let mut began = self.proofs.fresh().await.began();
+        let mut allowed = [false];
+        let at_once = Demand { wait: Wait::NonBlocking, ..Demand::default() };
+        let mut outcome =
+            self.cache.attempt(&[claim.question()], &mut allowed, at_once, &mut began);
+        if let Err(CheckError::NotCurrent(refusal)) = outcome {
+            if refusal == Refusal::Unconfirmed {
+                self.proofs.note_the_need();
+            }
+            // It may have to wait for a lease.
+            let cache = Arc::clone(&self.cache);
+            let claim = claim.clone();
+            let waited = spawn_blocking(move || {
+                let questions = [claim.question()];
+                (cache.conclude(&questions, &mut allowed, Demand::default(), &mut began), allowed)
+            });
+            (outcome, allowed) = waited.await.map_err(|_| refusal)?;
+        }
+        outcome.map(|it| Decision { allowed: allowed[0], position: it.token.position, via: it.via })
     }
 }
 
-/// A claim that was allowed when its request's head had been read.
+/// A claim that was allowed when its request had been read. A guard in shadow has none, and passes all.
 pub(crate) struct Permit {
     judge: Arc<Judge>,
-    claim: Claim,
-    was_denied: AtomicBool,
+    claim: Option<Claim>,
+    ended: OnceLock<Rejection>,
 }
 
 impl Permit {
     pub(crate) async fn obtain(
         judge: &Arc<Judge>,
-        claim: Claim,
-        proof: Proof,
+        asked: Asked,
+        claim: Result<Claim, Rejection>,
     ) -> Result<Arc<Self>, Rejection> {
-        let permit = Arc::new(Self { judge: Arc::clone(judge), claim, was_denied: false.into() });
-        permit.check(|judge| &judge.logged, proof).await?;
-        Ok(permit)
+        let claim = if judge.records.is_shadow {
+            let own = Arc::clone(judge);
+            judge.shadows.spawn(async move { own.admit(&asked, claim).await });
+            None
+        } else {
+            Some(judge.admit(&asked, claim).await?)
+        };
+        Ok(Arc::new(Self { judge: Arc::clone(judge), claim, ended: OnceLock::new() }))
     }
 
     /// Whether all that has been read so far may be passed on. The request's proof is older than that, and
     /// would let through what the application has sent after a pause and a revocation.
-    pub(crate) async fn confirm(self: &Arc<Self>) -> Result<(), Rejection> {
-        let outcome = self.check(|judge| &judge.unlogged, Proof::default()).await;
-        self.was_denied.fetch_or(outcome == Err(Rejection::Denied), Ordering::Relaxed);
-        outcome
+    pub(crate) async fn confirm(&self) -> Result<(), Rejection> {
+        let Some(claim) = &self.claim else { return Ok(()) };
+        verdict(self.judge.check(claim).await).inspect_err(|&why| self.end(why))
+    }
+
+    /// Notes why the exchange is cut short. The first reason counts.
+    pub(crate) fn end(&self, why: Rejection) {
+        _ = self.ended.set(why);
     }
 
     pub(crate) fn was_denied(&self) -> bool {
-        self.was_denied.load(Ordering::Relaxed)
+        self.ended.get() == Some(&Rejection::Denied)
     }
 
     /// Takes a hold and gives it to `keep`, even if this future has been dropped by then.
     pub(crate) async fn hold(
         self: &Arc<Self>,
-        on_revoked: impl FnOnce() + Send + 'static,
+        on_revoked: impl FnOnce(Rejection) + Send + 'static,
         keep: impl FnOnce(Hold) + Send + 'static,
     ) -> Result<(), Rejection> {
+        let Some(claim) = self.claim.clone() else { return Ok(()) };
         let turn = Arc::clone(&self.judge.taking).acquire_owned().await;
-        let permit = Arc::clone(self);
+        let judge = Arc::clone(&self.judge);
         let taken = spawn_blocking(move || {
             let _turn = turn;
             let terms = Terms { close_within: Some(CLOSE_WITHIN), ..Terms::default() };
-            let hold = permit.judge.holds.hold(permit.question(), terms, |_| on_revoked());
+            let hold = judge.holds.hold(claim.question(), terms, |it| on_revoked(cause(&it)));
             hold.map_err(|error| without_hold(&error))?.map(keep).ok_or(Rejection::Denied)
         });
-        taken.await.unwrap_or(Err(Rejection::Refused))
-    }
-
-    async fn check(
-        self: &Arc<Self>,
-        cache: fn(&Judge) -> &Cache,
-        proof: Proof,
-    ) -> Result<(), Rejection> {
-        let mut allowed = [false];
-        let mut began = proof.began();
-        let at_once = Demand { wait: Wait::NonBlocking, ..Demand::default() };
-        match cache(&self.judge).attempt(&[self.question()], &mut allowed, at_once, &mut began) {
-            Err(error) if error.is_retryable() => {}
-            outcome => return verdict(outcome.map(|_| allowed[0])),
-        }
-        // It may have to wait for a lease or a round trip.
-        let permit = Arc::clone(self);
-        let waited = spawn_blocking(move || {
-            let questions = [permit.question()];
-            let cache = cache(&permit.judge);
-            let outcome = cache.conclude(&questions, &mut allowed, Demand::default(), &mut began);
-            verdict(outcome.map(|_| allowed[0]))
-        });
-        waited.await.unwrap_or(Err(Rejection::Refused))
-    }
-
-    fn question(&self) -> Question<'_> {
-        let Claim { store, subject, action, resource } = &self.claim;
-        Question { subject, action, resource, scope: store.as_deref().map(Scope::new) }
+        taken.await.unwrap_or(Err(Rejection::Refused)).inspect_err(|&why| self.end(why))
     }
 }
 
-fn verdict(is_allowed: Result<bool, CheckError>) -> Result<(), Rejection> {
-    match is_allowed {
+/// Here, so that the one thread which hears all revocations does no more for each than to cut it.
+impl Drop for Permit {
+    fn drop(&mut self) {
+        if let (Some(claim), Some(&why)) = (&self.claim, self.ended.get()) {
+            self.judge.records.cut(claim, why);
+        }
+    }
+}
+
+fn verdict(outcome: Result<Decision, CheckError>) -> Result<(), Rejection> {
+    match outcome.map(|it| it.allowed) {
         Ok(true) => Ok(()),
         // Nothing can have been granted under a name that is malformed.
         Ok(false)
@@ -145,6 +183,14 @@ fn verdict(is_allowed: Result<bool, CheckError>) -> Result<(), Rejection> {
             tracing::warn!(%why, "a route's check has no answer");
             Err(Rejection::Unanswerable)
         }
+    }
+}
+
+fn cause(revocation: &Revocation) -> Rejection {
+    match revocation.reason.as_str() {
+        "denied" => Rejection::Denied,
+        "unanswerable" => Rejection::Unanswerable,
+        _ => Rejection::Refused,
     }
 }
 

@@ -1,11 +1,13 @@
 //! The replies that the guard gives in place of the application's.
 
-use hyper::header::{CACHE_CONTROL, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use hyper::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use hyper::{Response, StatusCode};
 
 /// Why a request, or the rest of one, does not pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Rejection {
+    #[error("the request does not have the front proxy's secret")]
+    Stranger,
     #[error("{0}")]
     Ambiguous(&'static str),
     #[error("the request names no subject")]
@@ -23,11 +25,27 @@ pub(crate) enum Rejection {
 }
 
 impl Rejection {
+    /// Its name in the metrics and the decision log.
+    pub(crate) fn code(self) -> &'static str {
+        match self {
+            Self::Stranger => "stranger",
+            Self::Ambiguous(_) => "ambiguous",
+            Self::NoSubject => "no_subject",
+            Self::NoRoute => "no_route",
+            Self::Denied => "denied",
+            Self::Unanswerable => "error",
+            Self::NoApplication => "no_application",
+            Self::Refused => "refused",
+        }
+    }
+
     pub(crate) fn reply(self) -> Response<String> {
         let mut reply = Response::new(format!("{self}\n"));
         *reply.status_mut() = match self {
             Self::Ambiguous(_) => StatusCode::BAD_REQUEST,
-            Self::NoSubject | Self::NoRoute | Self::Denied => StatusCode::FORBIDDEN,
+            Self::Stranger | Self::NoSubject | Self::NoRoute | Self::Denied => {
+                StatusCode::FORBIDDEN
+            }
             Self::Unanswerable => StatusCode::INTERNAL_SERVER_ERROR,
             Self::NoApplication => StatusCode::BAD_GATEWAY,
             Self::Refused => StatusCode::SERVICE_UNAVAILABLE,
@@ -37,6 +55,9 @@ impl Rejection {
         headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
         if self == Self::Refused {
             headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        if self == Self::Stranger {
+            headers.insert(CONNECTION, HeaderValue::from_static("close"));
         }
         reply
     }

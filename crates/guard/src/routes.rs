@@ -98,12 +98,14 @@ impl Routes {
     /// What must be allowed for this request, if it has a route.
     pub(crate) fn claim(&self, subject: &str, method: &Method, path: &[String]) -> Option<Claim> {
         let serves = |it: &&Route| it.methods.as_ref().is_none_or(|it| it.contains(method));
-        // Many applications ignore capitals, so they must not lead past a narrow route to a wide one.
+        // Many applications ignore capitals, and some trim a segment. Neither must lead past a narrow
+        // route to a wide one.
+        let is_alike = |ours: &str, theirs: &str| unicase::eq(trimmed(ours), trimmed(theirs));
         let mut routes = self.routes.iter().filter(serves);
-        let route = routes.find(|it| it.pattern.matches(path, unicase::eq))?;
+        let route = routes.find(|it| it.pattern.matches(path, is_alike))?;
         route.pattern.matches(path, str::eq).then(|| Claim {
             store: route.store.clone(),
-            subject: format!("{}{subject}", route.subject_prefix),
+            subject: [&route.subject_prefix, subject].concat(),
             action: route.action.clone(),
             resource: route.resource.fill(path),
         })
@@ -136,6 +138,10 @@ impl Route {
         };
         share_a_method && self.pattern.shape() == other.pattern.shape()
     }
+}
+
+fn trimmed(segment: &str) -> &str {
+    segment.trim_start().trim_end_matches(|it: char| it == '.' || it.is_whitespace())
 }
 
 fn read<T, U>(

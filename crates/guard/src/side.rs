@@ -9,35 +9,40 @@ use std::time::Duration;
 use rustix::net::sockopt::set_socket_linger;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
+use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
+
+pub(crate) type Socket = Either<TcpStream, UnixStream>;
+pub(crate) type Stream = Either<Socket, Box<TlsStream<Socket>>>;
 
 /// If it is dropped after its connection was cut, it is reset. The kernel then discards what it still
 /// has for a slow reader, and the peer cannot take half a body for a whole one.
 pub(crate) struct Side {
-    stream: Either<TcpStream, UnixStream>,
+    stream: Stream,
     pub(crate) cut: CancellationToken,
     is_application: bool,
 }
 
 impl Side {
-    pub(crate) fn client(stream: Either<TcpStream, UnixStream>, cut: CancellationToken) -> Self {
+    pub(crate) fn client(stream: Stream, cut: CancellationToken) -> Self {
         Self { stream, cut, is_application: false }
     }
 
     /// An application may answer an upload at once, and close. Its answer must still be read, so a write to
     /// it never fails, and only a read tells of its end.
-    pub(crate) fn application(
-        stream: Either<TcpStream, UnixStream>,
-        cut: CancellationToken,
-    ) -> Self {
-        Self { stream, cut, is_application: true }
+    pub(crate) fn application(socket: Socket, cut: CancellationToken) -> Self {
+        Self { stream: Either::Left(socket), cut, is_application: true }
     }
 }
 
 impl Drop for Side {
     fn drop(&mut self) {
-        if let Either::Left(stream) = &self.stream
+        let socket = match &self.stream {
+            Either::Left(socket) => socket,
+            Either::Right(encrypted) => encrypted.get_ref().0,
+        };
+        if let Either::Left(stream) = socket
             && self.cut.is_cancelled()
         {
             _ = set_socket_linger(stream.as_fd(), Some(Duration::ZERO));

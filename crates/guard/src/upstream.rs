@@ -15,7 +15,7 @@ use tokio_util::either::Either;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-use crate::exchange::Body;
+use crate::body::Body;
 use crate::side::Side;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -64,7 +64,7 @@ fn on_loopback(url: &str) -> Option<Vec<SocketAddr>> {
 pub(crate) struct Link {
     pub(crate) sender: SendRequest<Body>,
     /// It ends with the socket, which after an upgrade is still open.
-    pub(crate) driver: AbortOnDropHandle<hyper::Result<Parts<TokioIo<Side>>>>,
+    driver: AbortOnDropHandle<hyper::Result<Parts<TokioIo<Side>>>>,
     pub(crate) idle_since: Instant,
 }
 
@@ -89,6 +89,12 @@ impl Link {
         let (sender, connection) = shaken.map_err(io::Error::other)?;
         let driver = AbortOnDropHandle::new(tasks.spawn(connection.without_shutdown()));
         Ok(Self { sender, driver, idle_since: Instant::now() })
+    }
+
+    /// After an upgrade: the socket, and what came behind the application's reply.
+    pub(crate) async fn into_socket(self) -> io::Result<(Side, Vec<u8>)> {
+        let parts = self.driver.await?.map_err(io::Error::other)?;
+        Ok((parts.io.into_inner(), parts.read_buf.to_vec()))
     }
 
     pub(crate) fn is_reusable(&self) -> bool {

@@ -44,6 +44,8 @@ fn the_narrowest_route_decides_however_its_path_is_spelt() {
         ("HEAD /wards/4/%6d%c3%a9decins/", "user:ana head ward:4 ehr"),
         ("GET /wards/4/M%C3%A9decins", "none"),
         ("GET /wards/4/m%C3%89decins", "none"),
+        ("GET /wards/4/m%C3%A9decins%20", "none"),
+        ("GET /wards/4/m%C3%A9decins.", "none"),
         ("GET /wards", "none"),
         ("GET /", "none"),
     ] {

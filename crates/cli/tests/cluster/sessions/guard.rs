@@ -1,6 +1,9 @@
 //! `inforce guard`, between clients and an application that know nothing of permissions.
 
 mod application;
+mod door;
+mod operations;
+mod outside;
 
 use std::fs;
 use std::net::SocketAddr;
@@ -8,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_local::{Port, Process};
+use reqwest::Method;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpStream, UnixStream};
@@ -15,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use self::application::{KINDS, Scene, head};
 use super::{MODEL, await_standing, change, cluster, counts, run, write};
-use crate::harness::{BINARY, Cluster, TIMEOUT, eventually, inforce};
+use crate::harness::{BINARY, Cluster, TIMEOUT, eventually, http, inforce};
 
 const PAGE: &str = include_str!("../../../../../docs/guard.md");
 
@@ -25,11 +29,16 @@ struct Guarded {
     scene: Arc<Scene>,
     process: Process,
     port: Port,
+    metrics: Port,
 }
 
 impl Guarded {
     async fn start(flags: &str) -> Self {
-        let cluster = cluster(1, 0).await;
+        Self::on(cluster(1, 0).await, flags).await
+    }
+
+    /// In `flags`, DIR is the cluster's directory. They may replace `--listen` and `--upstream`.
+    async fn on(cluster: Cluster, flags: &str) -> Self {
         let role = json!({"op": "define_role", "role": "nurse", "actions": ["read", "write"]});
         write(&cluster, 0, "role", role).await;
         run(&cluster, &["grant ana nurse ward/4", "grant bo nurse ward/4"]).await;
@@ -40,9 +49,17 @@ impl Guarded {
         fs::write(&routes, routes_of_the_manual()).unwrap();
         let (scene, application) = Scene::start().await;
         let port = Port::any().unwrap();
-        let line = format!("guard --listen {} --upstream http://{application}", port.address());
-        let mut argv = vec![BINARY.to_owned()];
-        argv.extend(line.split(' ').chain(flags.split_whitespace()).map(str::to_owned));
+        let metrics = Port::any().unwrap();
+        let mut argv = vec![BINARY.to_owned(), "guard".to_owned()];
+        let dir = cluster.dir().to_str().unwrap();
+        argv.extend(flags.split_whitespace().map(|it| it.replace("DIR", dir)));
+        for (flag, usual) in [
+            ("--listen=", port.address().to_string()),
+            ("--upstream=", format!("http://{application}")),
+            ("--metrics=", metrics.address().to_string()),
+        ] {
+            argv.extend((!flags.contains(flag)).then(|| format!("{flag}{usual}")));
+        }
         argv.push(format!("--routes={}", routes.display()));
         argv.push(format!("--cache={}", cluster.server(0).cache.display()));
         let process = Process::new(argv, cluster.dir().join("guard.log"));
@@ -52,14 +69,35 @@ impl Guarded {
             process.log_tail().contains("the guard has started")
         })
         .await;
-        Self { cluster, scene, process, port }
+        Self { cluster, scene, process, port, metrics }
     }
 
     async fn with_sessions() -> Self {
-        let guarded = Self::start("").await;
-        guarded.scene.open_sessions(guarded.address()).await;
-        await_standing(&guarded.cluster, KINDS.len()).await;
-        guarded
+        Self::start("").await.and_sessions().await
+    }
+
+    async fn and_sessions(self) -> Self {
+        self.scene.open_sessions(self.address()).await;
+        await_standing(&self.cluster, KINDS.len()).await;
+        self
+    }
+
+    /// The status and the text of a probe or a scrape.
+    async fn probe(&self, path: &str) -> Option<(u16, String)> {
+        let url = format!("http://{}{path}", self.metrics.address());
+        let reply = http(Method::GET, url).send().await.ok()?;
+        Some((reply.status().as_u16(), reply.text().await.ok()?))
+    }
+
+    async fn await_readiness(&self, status: u16) {
+        let is_so = async || self.probe("/readyz").await.is_some_and(|it| it.0 == status);
+        eventually(&format!("/readyz gives {status}"), is_so).await;
+    }
+
+    async fn metric(&self, name: &str) -> u64 {
+        let (_, text) = self.probe("/metrics").await.unwrap();
+        let name = format!("inforce_guard_{name} ");
+        text.lines().find_map(|it| it.strip_prefix(&name)).expect(&name).parse().unwrap()
     }
 
     fn address(&self) -> SocketAddr {
@@ -82,7 +120,7 @@ impl Guarded {
         status
     }
 
-    /// Besides the one on which it listens.
+    /// Besides the two on which it listens.
     fn open_tcp_sockets(&self) -> usize {
         let files = fs::read_dir(format!("/proc/{}/fd", self.process.pid().unwrap())).unwrap();
         let is_tcp = |file: &fs::DirEntry| {
@@ -90,7 +128,7 @@ impl Guarded {
             rustix::fs::getxattr(file.path(), "system.sockprotoname", &mut protocol).is_ok()
                 && protocol.starts_with(b"TCP")
         };
-        files.flatten().filter(is_tcp).count() - 1
+        files.flatten().filter(is_tcp).count() - 2
     }
 }
 
@@ -102,7 +140,12 @@ impl Drop for Guarded {
 }
 
 fn routes_of_the_manual() -> &'static str {
-    PAGE.split_once("```toml\n").unwrap().1.split_once("```").unwrap().0
+    block_of_the_manual("toml", 0)
+}
+
+fn block_of_the_manual(language: &str, nth: usize) -> &'static str {
+    let mut blocks = PAGE.split("```").filter_map(|it| it.strip_prefix(language));
+    blocks.nth(nth).unwrap()
 }
 
 fn suspension() -> serde_json::Value {
@@ -252,7 +295,13 @@ async fn a_guard_starts_only_with_sound_routes_on_this_machine_and_refuses_witho
         inforce(&format!("guard --upstream unix:none --cache none {flags}")).within(dir.path())
     };
     guard("--listen unix:in --routes bad").run().await.ended(2, "bad: line 3: unknown field");
-    guard("--listen 0.0.0.0:0 --routes good").run().await.ended(2, "only on loopback");
+    fs::write(dir.path().join("secret"), "a".repeat(32)).unwrap();
+    for flags in ["", "--secret-file secret", "--listen-cert cert --listen-key key"] {
+        let exposed = format!("--listen 0.0.0.0:0 --routes good {flags}");
+        guard(exposed.trim()).run().await.ended(2, "only on loopback");
+    }
+    let exposed = "--listen unix:in --routes good --metrics 0.0.0.0:0";
+    guard(exposed).run().await.ended(2, "give --metrics-cert");
 
     let _running = guard("--listen unix:in --routes good").spawn();
     let connect = async || UnixStream::connect(dir.path().join("in")).await;

@@ -81,7 +81,8 @@ pub(super) struct Scene {
 }
 
 impl Scene {
-    /// Starts the application. It answers a request of no kind with that request's head.
+    /// Starts the application. It answers a request of no kind with that request's head, or at
+    /// `echo` with its chunks.
     pub(super) async fn start() -> (Arc<Self>, SocketAddr) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
@@ -107,6 +108,13 @@ impl Scene {
                 return self.add(name, stream, kind.application, kind.client);
             }
             self.requests.lock().unwrap().push(request.clone());
+            if request.contains("/echo ") {
+                let reply = format!("HTTP/1.1 200 OK\r\n{CHUNKED}\r\n");
+                stream.write_all(reply.as_bytes()).await.unwrap();
+                let (mut from, mut to) = tokio::io::split(stream);
+                _ = tokio::io::copy(&mut from, &mut to).await;
+                return;
+            }
             let length = request.len();
             let reply = format!("HTTP/1.1 200 OK\r\nContent-Length: {length}\r\n\r\n{request}");
             _ = stream.write_all(reply.as_bytes()).await;
