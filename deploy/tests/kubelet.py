@@ -121,10 +121,10 @@ class Pod:
         line += [f"--groups={context['fsGroup']}"]
         return [*line, "--inh-caps=-all", "/inforce", *map(expand, args)]
 
-    def start(self):
-        """Starts its first container."""
-        with open(self.home / "log", "w") as log:
-            line = self.command(self.containers[0], self.containers[0]["args"])
+    def start(self, nth=0):
+        """Starts one of its containers."""
+        with open(self.home / "log", "a") as log:
+            line = self.command(self.containers[nth], self.containers[nth]["args"])
             return subprocess.Popen(line, stdout=log, stderr=log)
 
     def inforce(self, *args):
@@ -133,7 +133,8 @@ class Pod:
         return subprocess.run(line, capture_output=True, text=True, timeout=120)
 
     def port(self, name):
-        return next(it["containerPort"] for it in self.containers[0]["ports"] if it["name"] == name)
+        ports = (it for container in self.containers for it in container.get("ports", []))
+        return next(it["containerPort"] for it in ports if it["name"] == name)
 
     def serve(self, name):
         """Becomes the one endpoint of that service."""

@@ -1,10 +1,13 @@
 """The chart's page works as printed. Run this with kubernetes.sh."""
 
+import http.client
+import http.server
 import json
 import os
 import re
 import ssl
 import subprocess
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -17,7 +20,7 @@ KUBERNETES = Path(__file__).parents[1] / "kubernetes"
 CHART = KUBERNETES / "chart"
 BINARY = Path(os.environ["INFORCE_BINARY"]).resolve()
 BLOCKS = re.findall(r"```sh\n(.*?)```", (KUBERNETES / "README.md").read_text(), re.S)
-KEYS, INSTALL, LIST_A_TEAM, ADD_A_SITE = BLOCKS
+KEYS, INSTALL, LIST_A_TEAM, ADD_A_GUARD, ADD_A_SITE = BLOCKS
 
 
 def create_restricted(namespace):
@@ -70,8 +73,8 @@ class Installation:
             return None, str(error)
         return reply.status, reply.read().decode()
 
-    def await_ready(self, pod):
-        probe = pod.containers[0]["readinessProbe"]["httpGet"]
+    def await_ready(self, pod, nth=0):
+        probe = pod.containers[nth]["readinessProbe"]["httpGet"]
         url = f"https://{pod.address}:{pod.port(probe['port'])}{probe['path']}"
 
         def is_ready():
@@ -79,6 +82,19 @@ class Installation:
             return self.request(url)[0] == 200
 
         eventually(f"{pod.name} is ready", is_ready)
+
+    def trade(self, *flags: str) -> int | None:
+        token = kubectl("-n", "cafe", "create", "token", "till", *flags)
+        return self.request("https://api.inforce.svc/v1/servers/account-tokens/1", token)[0]
+
+    def read_accounts(self) -> None:
+        """Gives the node that serves the API the chart's list, as a kubelet would."""
+        accounts = get("inforce", "configmap", "nodes")["data"]["service-accounts.json"]
+        for text, status in [("[", 503), (accounts, 200)]:
+            (self.nodes[1].home / "settings/service-accounts.json").write_text(text)
+            eventually(
+                "the node reads it", lambda it=status: self.trade("--audience=inforce") == it
+            )
 
     def operate(self, *args):
         ran = self.nodes[0].inforce(*args)
@@ -139,21 +155,12 @@ def test_a_sidecar_enrols_once_its_account_is_listed_and_holds_only_its_scope(in
     cashier = ["user:ana", "cashier", "till:1", "--store=cafe"]
     installed.operate("grant", *cashier)
 
-    def trade(*flags):
-        token = kubectl("-n", "cafe", "create", "token", "till", *flags)
-        url = "https://api.inforce.svc/v1/servers/account-tokens/1"
-        return installed.request(url, token)[0]
-
-    assert trade("--audience=inforce") == 403
+    assert installed.trade("--audience=inforce") == 403
     installed.shell(LIST_A_TEAM)
-    accounts = get("inforce", "configmap", "nodes")["data"]["service-accounts.json"]
-    file = installed.nodes[1].home / "settings/service-accounts.json"
-    for text, status in [("[", 503), (accounts, 200)]:
-        file.write_text(text)
-        eventually("the node reads it", lambda status=status: trade("--audience=inforce") == status)
+    installed.read_accounts()
     (scope,) = json.loads(installed.operate("status", "--json"))["scopes"]
     assert len(scope["servers"]) == 32, "a key of an earlier pod could keep a wider scope"
-    assert trade() == 401, "a token that is meant for the API server"
+    assert installed.trade() == 401, "a token that is meant for the API server"
 
     (till,) = installed.start("cafe", "till", 1)
     check = ["check", "--cache=/run/inforce/region/cache", "--wait=60s"]
@@ -164,6 +171,58 @@ def test_a_sidecar_enrols_once_its_account_is_listed_and_holds_only_its_scope(in
     ran = till.inforce(*check, "ana", "read", "ward/4")
     assert ran.returncode == 2 and "outside this server's scope" in ran.stdout, ran
     assert "cafe-pod-" in installed.operate("audit", "--actor=system:serviceaccount:cafe:till")
+
+
+class Till(http.server.BaseHTTPRequestHandler):
+    """An application whose replies never end."""
+
+    def do_GET(self) -> None:
+        self.send_response(200)
+        self.end_headers()
+        self.rfile.read()
+
+
+def test_a_guard_in_that_pod_serves_only_its_front_proxy_and_cuts_a_reply(
+    installed: Installation,
+) -> None:
+    (installed.home / "routes.toml").write_text(
+        """subject_header = "X-User"
+        [[route]]
+        path = "/tills/{id}"
+        store = "cafe"
+        subject_prefix = "user:"
+        action = "cashier"
+        resource = "till:{id}"
+        """
+    )
+    secret = "a secret of the front proxy"
+    installed.shell(
+        f"""mkdir till-guard; cp api/cert.pem till-guard/tls.crt; cp api/key.pem till-guard/tls.key
+        echo {secret} >till-guard/secret; {ADD_A_GUARD}"""
+    )
+    installed.read_accounts()
+    (till,) = installed.start("cafe", "till", 1)
+    assert [it["name"] for it in till.containers] == ["inforce", "guard", "till"]
+    installed.processes.append(till.start(1))
+    installed.await_ready(till, 1)
+    application = http.server.ThreadingHTTPServer(("127.0.0.1", 8000), Till)
+    threading.Thread(target=application.serve_forever, daemon=True).start()
+
+    def ask(headers: dict[str, str]) -> http.client.HTTPResponse:
+        context = ssl.create_default_context(cafile=installed.home / "cluster/operator/ca.pem")
+        context.check_hostname = False
+        client = http.client.HTTPSConnection(till.address, 7490, context=context, timeout=60)
+        client.request("GET", "/tills/1", headers={"X-User": "ana", **headers})
+        return client.getresponse()
+
+    assert ask({}).status == 403
+    reply = eventually(
+        "it is served", lambda: (it := ask({"Inforce-Secret": secret})).status == 200 and it
+    )
+    installed.nodes[0].inforce("revoke", "user:ana", "cashier", "till:1", "--store=cafe")
+    with pytest.raises((ConnectionResetError, http.client.IncompleteRead)):
+        reply.read()
+    assert ask({"Inforce-Secret": secret}).status == 403
 
 
 def test_a_new_agent_follows_the_relays_of_its_site(installed):

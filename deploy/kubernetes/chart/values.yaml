@@ -65,6 +65,9 @@ machines:
 
 # The service accounts whose pods may run a sidecar, by the name that their servers get. For example:
 #   cafe: {account: cafe/till, stores: [cafe], grants: false, holds: false}
+# With `holds`, a team may have a guard too. It takes the application's port and the text of the routes,
+# and knows the front proxy by a secret, or else by a certificate for `clientName`:
+#   guard: {port: 8000, routes: "", clientName: "", shadow: false}
 teams: {}
 
 # The Kubernetes clusters of other sites, as in the nodes' --service-accounts file.

@@ -33,6 +33,7 @@ async fn the_operators_pages_work_as_printed() {
 
     Page::of(include_str!("../../../../deploy/README.md")).whole().replay(&mut admin).await;
     admin.run("inforce grant bo read ward/4; inforce grant cy read ward/4").await;
+    run_a_guard(&mut admin).await;
     runbook.take("Runbook").replay(&mut admin).await;
     admin.run("ip route add 10.20.0.0/16 via 10.10.0.1").await;
     runbook.take("A network that loses packets").replay(&mut admin).await;
@@ -63,6 +64,26 @@ async fn boot() -> Shell {
     admin.run(&format!("for host in {HOSTS}; do eventually ssh $host {booted}; done")).await;
     admin.run(&format!("eventually {booted}; cd; cp /media/dist/*.deb .")).await;
     admin
+}
+
+/// The unit runs with the manual's files. No application listens, so a request that is allowed gets a 502.
+async fn run_a_guard(admin: &mut Shell) {
+    let blocks = include_str!("../../../../docs/guard.md").split("```");
+    let files = blocks.filter_map(|it| it.strip_prefix("toml")).zip(["wards-routes", "wards"]);
+    for (text, name) in files {
+        let text = text.replace('\n', "\\n");
+        let copy = format!("printf '{text}' | ssh web-1 'cat >/etc/inforce-guard/{name}.toml'");
+        admin.run(&copy).await;
+    }
+    let script = r#"ssh web-1 systemctl enable --now inforce-guard@wards
+        ask() { printf 'GET /wards/4 HTTP/1.0\r\nX-User: %s\r\n\r\n' $1 | ssh web-1 'exec 3<>/dev/tcp/127.0.0.1/7490; cat >&3; cat <&3'; }
+        gets() { ask $1 | grep "^HTTP/1.0 $2"; }
+        eventually gets bo 502; eventually gets di 403
+        ssh web-1 systemctl kill --signal=KILL inforce-guard@wards; eventually gets di 403
+        ssh web-1 systemctl show -p NFileDescriptorStore inforce-guard@wards | grep =1
+        ssh web-1 systemctl disable --now inforce-guard@wards
+        ssh web-1 'grep -l deny $(find /var/log/inforce-guard/wards -type f -user inforce-guard)'"#;
+    admin.run(script).await;
 }
 
 async fn rotate_keys(admin: &mut Shell, certificates: &mut Page<'_>) {

@@ -1,5 +1,6 @@
 {{- if .Values.nodes.replicas }}
 {{- $accounts := deepCopy .Values.teams }}
+{{- range $accounts }}{{ $_ := unset . "guard" }}{{ end }}
 {{- range $name, $isOn := dict "pool" .Values.pool.replicas "machines" .Values.machines.enabled }}
 {{- if hasKey $accounts $name }}{{ fail (printf "no team may be called %s" $name) }}{{ end }}
 {{- if $isOn }}
