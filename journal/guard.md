@@ -2,7 +2,7 @@
 
 **Decision.** `inforce guard` checks every piece of a request or a reply after it has read it, and takes a hold only for an exchange that is long or large. It is an ordinary worker, and needs no new rule.
 
-**Status: stands.** It has no TLS, metrics, drain, shadow mode, unit or sidecar yet.
+**Status: stands.**
 
 ## The problem
 
@@ -31,7 +31,26 @@ A streamed reply is its connection's last. hyper does not say when a reply's las
 - A link to the application serves one client's connection, and is not used again after a request with a body. An application that leaves a body unread would take it for the next request, with any subject. A pool would save connections, and widen that risk to other people's replies.
 - Only WebSockets upgrade. A tunnel of HTTP/2 would carry unchecked requests.
 
+## Knowing the front proxy
+
+- Beyond loopback a secret needs TLS too, as on every other port. Whoever read it could be anybody.
+- The secret has a header of its own, since `Authorization` may be the application's.
+- `--client-ca` needs `--client-name`. A hospital's authority signs for every laptop, and each could otherwise name any subject.
+- The application must still be on loopback. Anywhere else, nothing would keep people from going round the guard.
+- The unit runs as `inforce-guard`. The user `inforce` can write the region.
+
+## Shadow and drain
+
+A guard in shadow makes its check beside the request, so that a lapsed lease adds no wait to a trial. It takes no holds, so it cannot say which open sessions it would have cut. The ordinary log folds repeated lines, so only the decision log has every denial.
+
+A drain that waited for WebSockets would always take its whole time, and under systemd new connections wait meanwhile. So they and event streams are cut after 250 ms. To go on accepting during the drain would hide that wait for long downloads too, but the requests accepted last would then need a drain of their own.
+
+A guard that stopped could exit before its agent had heard of its sessions' end. `Holds::flush` now waits for that. One `Hold::close` for each would take a request for each.
+
 ## What failed
+
+- **A drain closed WebSockets in good order**, and did not reset them. `select!` dropped the tunnel before its other arm cancelled the token. The drain's test saw the clean end.
+- The manual's nginx sent `Connection: upgrade` with every request, and kept no connection open. It also sent `$host`, which has no port, while applications compare that with a WebSocket's origin.
 
 - **The count was too low.** With 9,802 sessions open, three receipts counted 9,800 each. The two busy ones were missing: their own checks had seen the write while the agent was still sifting its holds, so they were released before they were revoked. A denied session is now cut at once, but keeps its hold until the revocation comes. Three further receipts counted 9,802. No test in CI holds this, since it takes a long sift.
 - **An early answer became a 502.** Node answered a 20 MB upload with 413 and closed, and hyper gave up on the failed write before it read the answer, in 7 of 20 tries. A write to the application now never fails, and 0 of 20 did so.
@@ -40,9 +59,13 @@ A streamed reply is its connection's last. hyper does not say when a reply's las
 
 With the later checks and the hold's cut taken out, both tests of frozen processes saw bytes from after the receipt, and the test of all kinds of session found 16 sockets open when the write returned.
 
-## Measured
+## Among other programs
 
-These are runs of a debug build, with the cluster, Node, nginx 1.22 and the clients all on 3 cores of a busy machine. They show that it works, and not how fast it can be. It has not been timed beside nginx with `auth_request`.
+The stage `guard` puts nginx in front, with the manual's settings. Node's `ws`, Chromium's WebSocket and `EventSource`, and curl's slow download and its upload carry a stamp every 2 ms. A revocation comes while the leader, the agent or the guard is paused or killed, and while each member of a 0.3 fleet is replaced. No stamp from after a receipt has arrived. Only the healthy rounds demand a verdict.
+
+## The first measurements
+
+These are runs of the first version's debug build, with the cluster, Node, nginx 1.22 and the clients all on 3 cores of a busy machine. They show that it works, and not how fast it can be.
 
 | | result |
 | --- | --- |
