@@ -67,6 +67,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Restarting an agent](restarting-an-agent.md) | A stopped agent's checks wait for its successor. | stands |
 | [Verifying the tree](verifying-the-tree.md) | The checker judges servers' and relays' leases apart, and long lines report their own lateness. | stands |
 | [Slow writes](slow-writes.md) | Followers replace a silent leader after 200 ms, and clients probe a node before they leave it. | stands |
+| [A slow write names its cause](naming-a-slow-write.md) | A receipt has its phases and whom it waited for, and relays name late servers in messages that travel anyway. | stands |
 
 ## Disks and recovery
 

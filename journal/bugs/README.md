@@ -596,6 +596,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [Versions, and the nodes' time](changed-tests/versions-and-time.md)
 - [Changed tests: proved verdicts](changed-tests/proofs.md)
 - [The new leases, proofs and storage: a second reading](changed-tests/new-loop-and-storage.md)
+- [A receipt's timing](changed-tests/timing.md)
 
 ## Adding a page
 

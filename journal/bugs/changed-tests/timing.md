@@ -1,0 +1,9 @@
+# A receipt's timing
+
+Receipts [gained a field](../../naming-a-slow-write.md) that differs from run to run. Nobody else has yet read these changes.
+
+| test | change |
+| --- | --- |
+| The cluster tests of `receipts::` | They leave out `timing`, as they do `waited_ms`, before they compare two replies. |
+| The cluster tests of `budgets::owners::` | They leave out the five phases' microseconds. `waited_for` is still compared, so a name that leaked would show. |
+| The SDKs' `test_writes.py` and `test_fake.py` | They leave out `timing` too. |
