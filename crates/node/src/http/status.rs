@@ -40,6 +40,7 @@ impl Api {
         let grants = |node: &NodeName| self.leases.service_of(node).is_some_and(|it| it.granting);
         let listed: Vec<_> = caches.iter().map(Listed::status).collect();
         let leased = listed.iter().filter(|it| it.lease_left_ms > 0);
+        let delaying = caches.iter().filter(|it| it.view.standing == Standing::Delaying);
         let (upgrade_waits_for, older_servers) = self.laggards(&membership.nodes, caches);
         Status {
             node: self.node.name(),
@@ -77,11 +78,7 @@ impl Api {
             caches: listed,
             scopes: Vec::new(),
             missing_servers: self.leases.missing().into_iter().map(|(name, _)| name).collect(),
-            delaying: caches
-                .iter()
-                .filter(|it| it.view.standing == Standing::Delaying)
-                .map(Listed::delay)
-                .collect(),
+            delaying: delaying.map(Listed::delay).collect(),
             slowest_writes: self.slow_writes.lock().list(Instant::now()),
             version: self.node.credentials.cluster_version(),
             size: Some(rights.size),
