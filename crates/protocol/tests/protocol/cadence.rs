@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use inforce_protocol::cache::Settings;
-use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, Round};
+use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, FromNode, Round, Version};
 
-use crate::world::{At, HOP, ONE, PROMPT, World, ms};
+use crate::world::{At, HOP, Message, ONE, PROMPT, World, ms};
 
 /// So many sites, at a round trip of 2 ms from 3 nodes, each with one relay and one cache.
 fn sites(count: usize, trusts_clock: bool) -> World {
@@ -66,4 +66,20 @@ fn a_lone_write_does_not_wait_for_the_cadence() {
         }
         assert_eq!(world.longest_lapse(0..100), Duration::ZERO);
     }
+}
+
+#[test]
+fn the_cadence_crosses_a_link_of_this_release_and_an_older_relay_gets_a_grant_that_it_knows() {
+    let mut world = sites(20, true);
+    world.hold(|_, _, it| matches!(it, Message::FromNode(FromNode::Grant(_))));
+    world.run(ms(20));
+    let Some((.., Message::FromNode(FromNode::Grant(sent)))) = world.held.pop() else { panic!() };
+    assert!(!sent.fleet.cadence.is_zero());
+    let across = |version| {
+        let bytes = postcard::to_allocvec(&FromNode::Grant(sent).for_link(version)).unwrap();
+        postcard::from_bytes::<FromNode>(&bytes).unwrap()
+    };
+    assert_eq!(across(Version::THIRD), FromNode::Grant(sent.with_cadence(Duration::ZERO)));
+    let FromNode::PacedGrant(grant, cadence) = across(Version::FOURTH) else { panic!() };
+    assert_eq!(grant.with_cadence(cadence), sent);
 }

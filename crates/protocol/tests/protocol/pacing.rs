@@ -226,3 +226,20 @@ fn caches_whose_relays_are_all_overloaded_stop_moving_and_refuse_nothing() {
 fn a_sudden_tenfold_overload_of_every_relay_refuses_nothing() {
     overload_every_relay(micros(500));
 }
+
+/// Its caches have had no other relay, and its rounds and leases have become long enough for them all.
+#[test]
+fn a_relay_with_long_rounds_sheds_its_caches_to_one_with_short_ones() {
+    let mut world = World::new(3);
+    let site = world.add_site(2, ms(0));
+    let other = At::Relay(site[1]);
+    let is_node = |it| matches!(it, At::Relay(0..3));
+    world.hold(move |from, to, _| matches!(to, At::Cache(_)) && (from == other || is_node(from)));
+    world.add_caches(100, &site);
+    world.relays[site[0]].cost.0 = micros(500);
+    world.keep_writing(ms(10), ms(4_000));
+    world.release();
+    world.keep_writing(ms(10), ms(3_000));
+    let wait = world.keep_writing(ms(10), ms(10_000));
+    assert!(wait < ms(40), "{wait:?}");
+}

@@ -183,7 +183,7 @@ impl Homes {
         let Some(best) = self.best(now, is_other) else { return };
         let other = &self.contacts[best];
         let order = self.fitness(now, other, false).cmp(&self.fitness(now, home, false));
-        let is_crammed = order.is_eq() && home.cycle > 2 * other.cycle + PATIENCE;
+        let is_crammed = order.is_eq() && home.cycle > PATIENCE.max(other.cycle * 3 / 2);
         let is_shed = is_crammed && now >= self.next_own_turn(self.crammed_since, home.servers);
         let is_first_choice = other.rank < home.rank && now >= other.trusted_at;
         let is_wanted = order.is_lt()
