@@ -85,24 +85,10 @@ impl Upstream {
         if has_spoken {
             self.begin_round(now, fresh_nonce);
         }
-        let history = self.news.head.as_ref().map(|head| &head.history);
-        // A mark that is forgotten would stand for a later position.
-        let mark =
-            history.map(|it| it.mark_from(self.reported)).filter(|it| it.position == self.reported);
-        let applied = mark.unwrap_or_default();
-        let census: Headcount = self.slots.iter().map(|slot| slot.census).sum();
+        let report = self.report();
+        let Report { applied, census, .. } = report;
         let counted = (census.registered, census.at_home);
-        let mut votes = SmallVec::<[_; 16]>::from_iter(self.slots.iter().map(|slot| slot.vote));
-        let Reverse(half_have) = weighted_median(&mut votes).unwrap_or_default();
-        let head = history.map(|it| it.position()).unwrap_or_default();
-        let report = |nonce| Report {
-            incarnation: self.incarnation,
-            nonce,
-            applied,
-            census,
-            half_have,
-            head,
-        };
+        let report = |nonce| Report { nonce, ..report };
         let Some((_, length)) = self.round_began else {
             self.next_tick = self.next_tick.min(self.spent.free_at());
             return;
@@ -158,6 +144,20 @@ impl Upstream {
             self.spent.speak(now, self.news.fleet.cadence);
         }
         self.next_tick = self.next_tick.min(self.next_round_at(now).max(self.spent.free_at()));
+    }
+
+    /// What it has to tell any node, but for the nonce.
+    fn report(&self) -> Report {
+        let history = self.news.head.as_ref().map(|head| &head.history);
+        // A mark that is forgotten would stand for a later position.
+        let mark =
+            history.map(|it| it.mark_from(self.reported)).filter(|it| it.position == self.reported);
+        let applied = mark.unwrap_or_default();
+        let census: Headcount = self.slots.iter().map(|slot| slot.census).sum();
+        let mut votes = SmallVec::<[_; 16]>::from_iter(self.slots.iter().map(|slot| slot.vote));
+        let Reverse(half_have) = weighted_median(&mut votes).unwrap_or_default();
+        let head = history.map(|it| it.position()).unwrap_or_default();
+        Report { incarnation: self.incarnation, nonce: 0, applied, census, half_have, head }
     }
 
     /// T10: the nonce is drawn after the tables have recorded the leases that the round is to back. A
