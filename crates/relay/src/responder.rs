@@ -4,12 +4,14 @@
 //! start ends them all. A datagram without a valid one gets no reply. The threads that answer share no
 //! lock with those that grant and report, and remember nothing of a request, so no write waits for them.
 
+mod threads;
+
 use std::collections::HashMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::thread::{self, available_parallelism};
+use std::thread::available_parallelism;
 
 use arc_swap::ArcSwapOption;
 use inforce_index::boottime;
@@ -17,20 +19,11 @@ use inforce_index::machine::{boot_id, fresh_nonce};
 use inforce_link::{Link, LinkError, Tenure};
 use inforce_protocol::CertificateId;
 use inforce_protocol::proof::{
-    Basis, DATAGRAM_BYTES, Datagram, Demand, Issued, Pass, Reading, Reply, Statement, Weight,
-    ticket_of,
+    Basis, Datagram, Demand, Issued, Pass, Reading, Reply, Statement, Weight, ticket_of,
 };
 use parking_lot::RwLock;
-use rustix::net::sockopt::set_socket_recv_buffer_size;
 
 use crate::Relay;
-
-/// One thread answers over 100,000 requests a second. The others stand in while it is off its core.
-const MOST_THREADS: usize = 4;
-const CORES_A_THREAD: usize = 4;
-
-/// Room for the requests of a stall of about 0.1 s. A late reply costs a check less than a lost one.
-const QUEUE_BYTES: usize = 2 << 20;
 
 /// The passes that a relay has issued, and what it may state.
 pub(crate) struct Responder {
@@ -105,33 +98,14 @@ impl Relay {
     /// taken, checks are only slower, which is no reason to keep a member from starting.
     pub fn answer_workers(self: &Arc<Self>, address: SocketAddr) -> io::Result<()> {
         let socket = match UdpSocket::bind(address) {
-            Ok(socket) => Arc::new(socket),
+            Ok(socket) => socket,
             Err(error) => {
                 tracing::warn!(%address, %error, "no UDP port: checks without a clock will be slow");
                 return Ok(());
             }
         };
-        // The kernel may allow less.
-        _ = set_socket_recv_buffer_size(&socket, QUEUE_BYTES);
-        for _ in 0..(cores() / CORES_A_THREAD).clamp(1, MOST_THREADS) {
-            let relay = Arc::clone(self);
-            let socket = Arc::clone(&socket);
-            thread::Builder::new().name("proofs".into()).spawn(move || relay.respond(&socket))?;
-        }
-        Ok(())
-    }
-
-    fn respond(&self, socket: &UdpSocket) {
-        _ = inforce_index::prefer_short_slices();
-        // One byte more, so that a longer datagram is not cut to the right length.
-        let mut request = [0; DATAGRAM_BYTES + 1];
-        loop {
-            if let Ok((length, worker)) = socket.recv_from(&mut request)
-                && let Some(reply) = self.reply_to(&request[..length])
-            {
-                _ = socket.send_to(&reply, worker);
-            }
-        }
+        let relay = Arc::clone(self);
+        threads::start(socket, cores(), move |request| relay.reply_to(request))
     }
 
     fn reply_to(&self, request: &[u8]) -> Option<Datagram> {

@@ -18,6 +18,10 @@ use crate::Moment;
 /// Long enough that the checks which a short stall has held back do not pass for a flood.
 const WINDOW: Duration = Duration::from_millis(50);
 
+/// For a site's relay. Its workers also catch up after a lapse, and a check that it turns away may have
+/// a long line to cross, and then more to catch up on.
+const WINDOW_APART: Duration = Duration::from_secs(1);
+
 /// By then every agent has asked again, and has told its workers.
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 
@@ -65,6 +69,7 @@ impl Thinning {
 pub struct Demand {
     /// The requests a second that the machine takes.
     rate: u64,
+    window: Duration,
     since: AtomicU64,
     checks: AtomicU64,
     thinning: AtomicU8,
@@ -75,14 +80,21 @@ pub struct Demand {
 impl Demand {
     /// For a site's relay with so many `cores`.
     pub fn apart(cores: usize) -> Self {
-        Self::new(cores * TIMES_APART)
+        Self { window: WINDOW_APART, ..Self::new(cores * TIMES_APART) }
     }
 
     /// For a node with so many `cores`.
     pub fn new(cores: usize) -> Self {
         let rate = (cores as u64 * RATE_A_CORE).clamp(LEAST_RATE, MOST_RATE);
         let in_use_until = Default::default();
-        Self { rate, since: 0.into(), checks: 0.into(), thinning: 0.into(), in_use_until }
+        Self {
+            rate,
+            window: WINDOW,
+            since: 0.into(),
+            checks: 0.into(),
+            thinning: 0.into(),
+            in_use_until,
+        }
     }
 
     /// Counts a request that was `picked` by that thinning, and returns the one for its reply.
@@ -94,7 +106,9 @@ impl Demand {
             .fetch_add(1 << if was_told { picked.0 } else { picked.0.min(current) }, Relaxed);
         let since = self.since.load(Relaxed);
         let span = now.since(Moment(since));
-        if span < WINDOW || self.since.compare_exchange(since, now.0, Relaxed, Relaxed).is_err() {
+        if span < self.window
+            || self.since.compare_exchange(since, now.0, Relaxed, Relaxed).is_err()
+        {
             return Thinning(current);
         }
         let taken = self.rate.saturating_mul(span.as_millis() as u64) / 1_000;
@@ -152,11 +166,16 @@ mod tests {
 
     /// 40,000 checks a second ask two of three, one in six hedges, and 200 agents read the time.
     #[test]
-    fn a_witness_of_4_cores_takes_a_fiftieth_of_the_largest_fleet() {
-        let demand = Demand::apart(4);
-        let rate = 27_000 + 2_300 + 10_000;
-        let at = |nth| Moment::ZERO + Duration::from_secs(1) * nth / rate;
-        assert!((0..rate).all(|nth| demand.count(at(nth), Thinning::NONE) == Thinning::NONE));
+    fn a_witness_of_4_cores_takes_a_fiftieth_of_the_largest_fleet_even_after_a_stall() {
+        let thinning_at = |rate: u32| {
+            let demand = Demand::apart(4);
+            let stall = rate * 3 / 2..rate * 7 / 4;
+            let at = |nth| if stall.contains(&nth) { stall.end } else { nth };
+            let at = |nth| Moment::ZERO + Duration::from_secs(1) * at(nth) / rate;
+            (0..3 * rate).map(|nth| demand.count(at(nth), Thinning::NONE)).max()
+        };
+        assert_eq!(thinning_at(27_000 + 2_300 + 10_000), Some(Thinning::NONE));
+        assert!(thinning_at(70_000) > Some(Thinning::NONE));
     }
 
     #[test]
