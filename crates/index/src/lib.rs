@@ -39,6 +39,8 @@ mod expiry;
 mod footprint;
 mod gate;
 mod halt;
+#[cfg(target_os = "linux")]
+mod heir;
 #[cfg(test)]
 mod interleavings;
 mod layout;
@@ -73,6 +75,8 @@ pub use expiry::Expiry;
 pub use footprint::Footprint;
 pub use gate::Gate;
 pub use halt::{Halt, Halted, Metered};
+#[cfg(target_os = "linux")]
+pub use heir::appoint_heir;
 pub use inforce_protocol::Reason;
 pub use lens::{Concern, Lens, Observer, Read};
 pub use lifetime::Lifetime;

@@ -52,9 +52,10 @@ use crate::shared_state::SharedRights;
 /// A majority that is up vouches within 1 lease, so after 4 there is none.
 const IN_FORCE_TIMEOUT: Duration = MAX_LEASE.saturating_mul(4);
 
-/// How long a node that is still starting holds a request, before the client tries another that may
-/// be ready. With no wait at all, retries would take the CPU from loading.
+/// How long a node that is still starting holds a request, while it knows of no node that would do better.
+/// With no wait at all, retries would take the CPU from loading.
 const START_TIMEOUT: Duration = Duration::from_millis(250);
+const START_POLL: Duration = Duration::from_millis(10);
 
 /// How long a small write waits for this node to apply it, which its receipt needs. After that it takes
 /// the leader's word that it is in force, or a node that lags would miss promise 5's 2 s.
@@ -303,8 +304,10 @@ impl Writer {
         if self.is_off_the_roster() {
             return Err(WriteError::OffTheRoster);
         }
-        if !self.leases.is_granting() && !self.leaves_writes_to_others() {
-            Box::pin(sleep(START_TIMEOUT)).await;
+        let began = Instant::now();
+        let is_unsure = || !self.leases.is_granting() && !self.leaves_writes_to_others();
+        while is_unsure() && began.elapsed() < START_TIMEOUT {
+            Box::pin(sleep(START_POLL)).await;
         }
         refuse_if_retired(&self.leases)?;
         let takes_writes = self.leases.is_granting() && !self.leaves_writes_to_others();

@@ -145,7 +145,11 @@ impl Admission {
 }
 
 pub(crate) fn run(args: Args, output: Output) -> Result<()> {
+    let heir = inforce_index::appoint_heir();
     become_member(output)?;
+    if let Err(error) = heir {
+        tracing::info!(%error, "no second process may share the memory, so a crash will be noticed later");
+    }
     reserve_open_files();
     purge_in_the_background()?;
     // The log's library makes its files by the umask, and they hold names.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use inforce_api::{NodeState, WriteRequest};
 use inforce_faults::Wipe;
 use rand::distr::{Alphanumeric, SampleString};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::backups::{CONFIRMED, restore};
 use crate::harness::{Cluster, TIMEOUT, eventually, reader};
@@ -155,4 +156,29 @@ async fn a_returning_node_takes_no_write_before_it_is_ready() {
         let state = cluster.client.only(2).status().await.unwrap().state;
         assert!(state != NodeState::Starting, "the node took a write while it was {state:?}");
     }
+}
+
+/// Freeing a large state takes seconds. A stopped heir stands for that, and so nothing here is timed.
+#[tokio::test]
+async fn a_killed_node_is_replaced_while_its_memory_is_yet_to_be_freed() {
+    let cluster = Cluster::start(0).await;
+    let node = &cluster.nodes()[0];
+    let status = |pid: &str| fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let parent = format!("PPid:\t{}\n", node.pid().unwrap());
+    let pids = fs::read_dir("/proc").unwrap().flatten().flat_map(|it| it.file_name().into_string());
+    let heirs = Vec::from_iter(pids.filter(|pid| status(pid).contains(&parent)));
+    let [heir] = &heirs[..] else { panic!("the node's children are {heirs:?}") };
+    let signal = |it| kill_process(Pid::from_raw(heir.parse().unwrap()).unwrap(), it).unwrap();
+    let has_memory = || status(heir).contains("VmRSS");
+    signal(Signal::STOP);
+    eventually("the heir has stopped", async || status(heir).contains("(stopped)")).await;
+
+    node.restart().unwrap();
+    let request = WriteRequest::new(vec![reader("ana").grant()]);
+    let is_taken = async || cluster.client.write_once(0, &request).await.is_ok();
+    eventually("the next process has the ports and the disk", is_taken).await;
+    assert!(has_memory(), "{}", status(heir));
+
+    signal(Signal::CONT);
+    eventually("the heir has freed the memory", async || !has_memory()).await;
 }

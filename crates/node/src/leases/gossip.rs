@@ -128,6 +128,13 @@ impl Outbox {
     }
 }
 
+impl Leases {
+    /// Whether any other node has dialed this one for its vouches, and is still there.
+    pub(crate) fn is_listened_to(&self) -> bool {
+        self.cluster.outbox.audience.lock().peers.iter().any(|it| it.strong_count() > 0)
+    }
+}
+
 pub(super) async fn send_heartbeats(leases: Arc<Leases>) -> Infallible {
     let peer_clocks = &leases.peers.pauses.peer_clocks;
     let outbox = &leases.cluster.outbox;

@@ -19,6 +19,11 @@ impl Leases {
     pub(crate) fn start_again(&self) {
         self.granting.update(|grantor, now| *grantor = Grantor::new(now, self.name));
     }
+
+    /// As if the node had yet to load its state. That lasts until it applies an entry.
+    pub(crate) fn forget_members(&self) {
+        self.cluster.membership.send_replace(Arc::default());
+    }
 }
 
 fn name(nth: usize) -> NodeName {

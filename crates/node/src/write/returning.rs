@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use inforce_protocol::NodeName;
+use inforce_protocol::{NodeName, Roster};
 
 use super::Writer;
 
@@ -19,9 +19,16 @@ impl Writer {
     }
 
     /// After a power cut no other node could do better, so this one then takes what it can.
+    ///
+    /// Until it has loaded its state it knows no roster, and hears no node. But a node that listens to it
+    /// has found it in a state of its own, and so is further on.
     pub(super) fn leaves_writes_to_others(&self) -> bool {
+        let Roster(roster) = &self.leases.membership().roster;
+        if roster.is_empty() {
+            return self.leases.is_listened_to();
+        }
         let is_better = |node: &NodeName| *node != self.name && self.serves(node);
-        !self.has_been_current() && self.leases.membership().roster.0.iter().any(is_better)
+        !self.has_been_current() && roster.iter().any(is_better)
     }
 
     fn is_current(&self) -> bool {

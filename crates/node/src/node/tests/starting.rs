@@ -9,6 +9,7 @@ use inforce_api::Timestamp;
 use inforce_enrol::{Reply, Request};
 use inforce_http::{Endpoint, Listener, Secret};
 use inforce_link::{Certificate, Generation, new_key};
+use inforce_log::ProposeError;
 use rcgen::PublicKeyData;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -46,6 +47,25 @@ async fn a_nodes_own_checks_wait_for_its_first_lease() {
     eventually(async || matches!(node.outwait_expiries(async |_| Ok(Some(()))).await, Ok(())))
         .await;
     cluster.stop().await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_loading_holds_a_write_only_if_no_other_is_further_on() {
+    for (nodes, is_held) in [(3, false), (1, true)] {
+        let cluster = Cluster::start(nodes).await;
+        let node = &cluster.nodes[0];
+        eventually(async || node.writer.has_been_current()).await;
+        let held_up = node.hold_up();
+        node.reader.leases.start_again();
+        node.reader.leases.forget_members();
+        eventually(async || node.reader.leases.is_listened_to() != is_held).await;
+
+        let at_once = node.writer.await_recovery().now_or_never();
+        let is_refused = matches!(at_once, Some(Err(WriteError::Log(ProposeError::NotApplied))));
+        assert!(if is_held { at_once.is_none() } else { is_refused }, "{nodes}: {at_once:?}");
+        drop(held_up);
+        cluster.stop().await;
+    }
 }
 
 /// As a mere write it would be held for a moment, and then go on by what the clock said before.
