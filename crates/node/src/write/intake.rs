@@ -19,10 +19,11 @@ use inforce_protocol::node::Grantor;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::coop::unconstrained;
 use tokio::time::sleep_until;
 
 use super::attempt::Attempt;
-use super::scheduler::{Demand, Lane, Scheduler, Slip};
+use super::scheduler::{Demand, Lane, PIECE, Scheduler, Slip};
 use super::stager::{Holds, Stager};
 use super::{IN_FORCE_TIMEOUT, Writer};
 use crate::pauses::Look;
@@ -231,8 +232,10 @@ impl Driver {
     ) {
         let log = self.writer.log.clone();
         let mut appending = FuturesUnordered::new();
-        let append =
-            async |Append { commands, senders }| (senders, log.append_as_leader(commands).await);
+        // One that had to yield before it had reached Raft could be passed by the next.
+        let append = async |Append { commands, senders }| {
+            (senders, unconstrained(log.append_as_leader(commands)).await)
+        };
         let mut appended_at = Instant::now();
         loop {
             std::iter::from_fn(|| own.try_recv().ok()).for_each(|order| self.obey(order));
@@ -314,18 +317,30 @@ impl Driver {
         }
     }
 
-    /// One for each lane, so that a lock-out's answer does not wait for the pieces behind it.
+    /// An append is answered as a whole, so each has one lane and about a piece's work. Otherwise a lock-out's
+    /// answer would wait for the pieces behind it. And a whole window would come back at once and leave again
+    /// at once, so that the machine would idle while it was being replicated.
     fn next_appends(&mut self) -> Vec<Append> {
-        let mut lanes: [Append; Lane::ALL.len()] = Default::default();
+        let mut appends = Vec::<Append>::new();
+        let mut filling = None;
         let now = Instant::now();
         while let Some((waiting, slip)) = self.scheduler.pop(now) {
-            let append = &mut lanes[slip.lane as usize];
+            let load = match filling {
+                Some((lane, load)) if lane == slip.lane && load + slip.load() <= PIECE => load,
+                _ => {
+                    appends.push(Append::default());
+                    0
+                }
+            };
+            filling = Some((slip.lane, load + slip.load()));
+            let append = appends.last_mut().expect("one has been begun");
             match self.admit(waiting, &mut append.commands) {
                 Some(appended) => append.senders.push((appended, slip)),
                 None => self.scheduler.lost(slip),
             }
         }
-        lanes.into_iter().filter(|it| !it.senders.is_empty()).collect()
+        appends.retain(|it| !it.senders.is_empty());
+        appends
     }
 
     /// Adds to `commands` what may still go into the log.

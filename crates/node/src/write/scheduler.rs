@@ -139,6 +139,13 @@ pub(crate) struct Slip {
     lacked_by_most: Option<Share>,
 }
 
+impl Slip {
+    /// What its entries cost the log.
+    pub(crate) fn load(&self) -> usize {
+        self.unapplied.work
+    }
+}
+
 /// Holds entries of type `T` until it is their turn.
 pub(crate) struct Scheduler<T> {
     lines: [Line<T>; 4],

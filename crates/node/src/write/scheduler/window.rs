@@ -43,7 +43,7 @@ pub(super) struct Window {
 /// A part of a window, which must be given back.
 #[derive(Clone, Copy)]
 pub(super) struct Share {
-    work: usize,
+    pub(super) work: usize,
     /// All that was on the way once this was.
     depth: usize,
     sent: Instant,
