@@ -22,7 +22,7 @@ pub struct Config {
     pub dialer: Dialer,
     /// Where to ask for the cluster, whatever the disk remembers. It may include this node.
     pub seeds: Vec<NodeAddress>,
-    /// Takes a snapshot after this many entries, instead of the default 125,000.
+    /// Takes a snapshot after this many entries, instead of the default 50,000 to 125,000.
     pub snapshot_every: Option<NonZeroU64>,
     /// Stamps the entries that this node appends as leader.
     pub clock: WallClock,
