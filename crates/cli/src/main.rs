@@ -31,7 +31,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
-use inforce_index::Metered;
+use inforce_index::{Metered, Recycling};
 
 use crate::commands::Command;
 use crate::output::Output;
@@ -39,7 +39,7 @@ use crate::output::Output;
 /// The C library's allocator takes a lock to free what another thread allocated. A spare thread that
 /// lost the CPU while holding it kept an agent from renewing its leases.
 #[global_allocator]
-static ALLOCATOR: Metered<mimalloc::MiMalloc> = Metered(mimalloc::MiMalloc);
+static ALLOCATOR: Metered<Recycling<mimalloc::MiMalloc>> = Metered(Recycling(mimalloc::MiMalloc));
 
 const AFTER_HELP: &str = "\
 Start here:

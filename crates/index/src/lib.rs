@@ -51,6 +51,7 @@ pub mod machine;
 pub mod people;
 mod proof;
 mod reader;
+mod recycling;
 mod region;
 pub mod relate;
 #[cfg(target_os = "linux")]
@@ -82,6 +83,7 @@ pub use lens::{Concern, Lens, Observer, Read};
 pub use lifetime::Lifetime;
 pub use proof::Readiness;
 pub use reader::Reader;
+pub use recycling::{Recycling, recycle_on_this_thread};
 #[cfg(target_os = "linux")]
 pub use region::custody::check_place;
 pub use region::mapping::UnforkedFlag;

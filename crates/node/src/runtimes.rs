@@ -49,6 +49,7 @@ pub(crate) fn runtime(name: &str, threads: usize) -> io::Result<Handle> {
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)
+        .on_thread_park(inforce_index::recycle_on_this_thread)
         .enable_all()
         .build()?;
     Ok(Box::leak(Box::new(runtime)).handle().clone())

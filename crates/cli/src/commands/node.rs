@@ -159,8 +159,11 @@ pub(crate) fn run(args: Args, output: Output) -> Result<()> {
     let spans = Spans::from_env();
     go_first();
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .on_thread_park(inforce_index::recycle_on_this_thread)
+        .enable_all()
+        .build()?;
     let ended = runtime.block_on(serve(args, spans.clone()));
     spans.into_iter().for_each(Spans::finish);
     inforce_worker::flush_decision_logs();

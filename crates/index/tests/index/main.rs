@@ -9,6 +9,7 @@ mod lifecycle;
 mod memory;
 mod model;
 mod proofs;
+mod recycling;
 mod reference;
 mod scopes;
 mod starts;
