@@ -317,7 +317,7 @@ impl Driver {
         }
     }
 
-    /// An append is answered as a whole, so each has one lane and about a piece's work. Otherwise a lock-out's
+    /// An append is answered as a whole, so each has one kind of entry and about a piece's work. Otherwise a lock-out's
     /// answer would wait for the pieces behind it. And a whole window would come back at once and leave again
     /// at once, so that the machine would idle while it was being replicated.
     fn next_appends(&mut self) -> Vec<Append> {
@@ -325,14 +325,16 @@ impl Driver {
         let mut filling = None;
         let now = Instant::now();
         while let Some((waiting, slip)) = self.scheduler.pop(now) {
+            // Small writes of both kinds share a sync and a round.
+            let kind = if slip.lane == Lane::Ordinary { Lane::Revocation } else { slip.lane };
             let load = match filling {
-                Some((lane, load)) if lane == slip.lane && load + slip.load() <= PIECE => load,
+                Some((last, load)) if last == kind && load + slip.load() <= PIECE => load,
                 _ => {
                     appends.push(Append::default());
                     0
                 }
             };
-            filling = Some((slip.lane, load + slip.load()));
+            filling = Some((kind, load + slip.load()));
             let append = appends.last_mut().expect("one has been begun");
             match self.admit(waiting, &mut append.commands) {
                 Some(appended) => append.senders.push((appended, slip)),

@@ -1,9 +1,9 @@
 //! Submits a node's requests to the leader, many at a time.
 //!
 //! Most of what a small write costs is waking threads, sending messages and syncing disks, all of
-//! which a batch shares. A request leaves at once while its lane is quiet. Otherwise it waits until
-//! those before it are in force, or for 2 ms, and leaves with the others of its caller. Each keeps an
-//! entry of its own, and so its own position, receipt and audit record.
+//! which a batch shares. The leader gathers its appends, so a request leaves at once unless its lane is
+//! busy. Then it waits until one of the batches before it is in force, or for 2 ms, and leaves with the others
+//! of its caller. Each keeps an entry of its own, and so its own position, receipt and audit record.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -31,8 +31,9 @@ use super::{Proposal, Proposed, WriteError};
 use crate::leases::Leases;
 use crate::pauses::requests::Ticket;
 
-/// While a lane has a batch on its way, the next is gathered for up to this long. A batch costs every
-/// node a sync and every cache a turn, so on busy machines fewer of them are also in force sooner.
+/// While a lane has so many batches on their way, the next is gathered for up to this long. Gathering
+/// any sooner would only add this wait to the leader's.
+const BUSY: usize = 8;
 const GATHER: Duration = Duration::from_millis(2);
 
 /// A batch that takes longer to be in force leaves each request to wait by itself.
@@ -164,7 +165,7 @@ impl Tray {
     }
 
     fn due(&self) -> Option<Instant> {
-        self.since.map(|since| if self.on_their_way == 0 { since } else { since + GATHER })
+        self.since.map(|since| if self.on_their_way < BUSY { since } else { since + GATHER })
     }
 }
 
