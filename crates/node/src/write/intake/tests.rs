@@ -1,4 +1,4 @@
-//! The order in which the intake takes its locks.
+//! The order in which the intake takes its locks, and how it cuts its appends.
 
 use std::thread;
 
@@ -37,5 +37,26 @@ async fn a_position_can_come_into_force_while_the_intake_waits_for_the_grantor()
         outcome
     });
     assert_eq!(outcome, Ok(()), "the intake has kept the watch borrowed");
+    cluster.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_append_has_one_kind_of_entry_and_a_piece_of_work() {
+    let cluster = Cluster::start(1).await;
+    let node = &cluster.nodes[0];
+    let intake = Intake { orders: mpsc::unbounded_channel().0, holds: Arc::default() };
+    let mut driver = Driver::new(node.writer.clone(), node.reader.state.clone(), &intake).unwrap();
+    let bulk = [(Lane::Bulk, 900); 2];
+    let small = [(Lane::Ordinary, 400), (Lane::Ordinary, 400), (Lane::Revocation, 400)];
+    let mut outcomes = Vec::new();
+    for (nth, (lane, work)) in (0..).zip(bulk.into_iter().chain(small).chain([(Lane::LockOut, 1)]))
+    {
+        let (done, outcome) = oneshot::channel();
+        outcomes.push(outcome);
+        let own = Own { entry: vec![nth].into(), attempt: None, done };
+        driver.obey((Demand::of_node(lane, work), own));
+    }
+    let appends = Vec::from_iter(driver.next_appends().iter().map(|it| it.commands.concat()));
+    assert_eq!(appends, [&[5u8][..], &[4, 2], &[3], &[0], &[1]]);
     cluster.stop().await;
 }
