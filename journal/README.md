@@ -104,6 +104,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [One scheduler for writes](scheduling-writes.md) | The leader has four lanes, whose windows follow the delay, and an entry gets the fuel that it is charged for. | stands |
 | [Cheaper single writes](cheap-writes.md) | Waiting requests share messages and syncs, and each keeps an entry of its own. | stands |
 | [Bursts, retries and a provider's writes](bursts-and-retries.md) | Retries share their records, the leader spaces its appends, and SCIM shares a read index. | stands |
+| [A killed leader](a-killed-leader.md) | A second process frees a dead node's memory, and a node that is loading holds no write if another is further on. | stands |
+| [A full pipeline](a-full-pipeline.md) | Appends are answered a piece at a time, writes are gathered once, and busy threads reuse their freed blocks. | stands |
 | [Judging a removed link once](links-judged-once.md) | A receipt asked about those who could still have access, and took too long over long names. | removed |
 | [What a write costs](cost-of-a-write.md) | One thread syncs the log, a lane has one batch on its way, and plain receipts need no search. | stands |
 | [Bounded entries](bounded-entries.md) | What one request may cost is bounded, and a fuzzer holds every entry to that budget. | stands |

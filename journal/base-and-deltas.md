@@ -87,7 +87,7 @@ The new build also has that day's parallel loading and its changes to the write 
 An import costs 50 bytes a grant at this size, which would be 15 GB against 86. A fifth of that is the audit trail.
 
 **The starts were no quicker at this size.** In a run with 8 million grants, the killed leader opened its disk in 0.85 s, and had repaired it 0.13 s later. It then took 4.5 s to load and replay, on cores that the load had filled.
-So beside a small state the replay decides, of up to 125,000 entries and those that the node has missed. A snapshot every 50,000 would shorten that, for 2.5 times as many bases. We have not tried it.
+So beside a small state the replay decides, of up to 125,000 entries and those that the node has missed. A snapshot every 50,000 would shorten that, for 2.5 times as many bases. [That is now done](a-full-pipeline.md#starts) beside a small state.
 Other tests ran on the same cores during parts of the new build's run, and not of the old one's. So we ran 8 million grants again with each build, and nothing else of ours beside it.
 No check lacked a lease, and a node wrote 3.2 MB/s against 8.3. But the killed leader served again after 6.8 s against 3.8, and the longest wait at its return was 0.47 s against 0.34.
 **So beside a small state under heavy load, a start has become slower.** The likely cause is that 0.3 took snapshots more often there, and so replayed less.

@@ -57,7 +57,7 @@ Halving either takes a replication loop of our own, or one ledger batch for many
 Linux frees a killed process's memory before it closes the process's sockets. A test program with 2 GB had its socket closed after 442 and 527 ms, or 305 and 332 ms if the memory was shared. **With huge pages that took 16 and 13 ms.**
 Our client leaves such a node after about 250 ms, by its probes, and followers replace it after 200 ms of silence. They then gave it 50 ms more to answer what they had forwarded, as if it were handing over. Now they send that to its successor at once.
 
-A client that has no probes, and is connected to the dying node, still waits for the kernel. Huge pages would end that. But a node's regions are shared memory, which has none by default, and its allocator turns them off for the whole process.
+A client that has no probes, and is connected to the dying node, still waited for the kernel, until [a second process](a-killed-leader.md) took that over. Huge pages would also have ended it. But a node's regions are shared memory, which has none by default, and its allocator turns them off for the whole process.
 
 ## A provider's writes
 

@@ -1,0 +1,63 @@
+# Keeping the thread that applies the log busy, and its blocks warm
+
+**Decision.** The leader answers its appends a piece at a time. A small write is gathered once, at the leader. A node's busy threads get back the blocks that they have just freed. A small state has a snapshot every 50,000 entries.
+
+**Status: stands.** The targets for a lone write, the CPU, the rate, the burst, imports and SCIM are all still missed. [What bounds each](#what-is-out-of-reach) is below. This follows [bursts and retries](bursts-and-retries.md).
+
+Unless a figure says otherwise, all processes shared 5 cores of a machine that others kept at a load of 50 to 150, and the builds had no LTO. Each change was switched on and off in one build, in turn.
+
+## The window came back in one piece
+
+During an import on separate machines, 2 ms apart, the machine's thread was only 55 to 66% busy, although 24 requests were waiting. In a burst of single revocations beside 1,200 agents it was about 40% busy, a fifth of the cores were idle, and other writes waited 800 ms. So the queue was in the leader.
+
+A lane may have 4 pieces in the log, which is meant to keep some in replication while another is applied. But all that the scheduler let go at once became one append, which is answered as a whole. The whole window thus came back at once, and left again at once. Applying 4 pieces takes about 12 ms and replicating them 7, which makes the 63%.
+
+Now an append has about one piece of work, and the leader applies and answers at most 128 entries at a time. Followers and replays still take whatever has committed.
+
+## Gathering twice
+
+A node held a write until its lane's last batch was in force, or for 2 ms, and the leader then spaced its appends by 2 ms. These are `bench writes peak --grants 1000 --rate 3000 --length 3s --servers 1`, once each.
+
+| the node gathers | the leader spaces | grants and revocations share an append | median, ms | the nodes' cores |
+| --- | --- | --- | --- | --- |
+| 2 ms | 2 ms | no | 12.0 and 11.5 | 2.77 and 2.67 |
+| 2 ms | not | no | 10.8 | 3.05 |
+| 2 ms | 2 ms | yes | 11.4 | 2.54 |
+| 0.5 ms | 2 ms | yes | 11.1 | 2.72 |
+| **not** | **2 ms** | **yes** | **9.1** | **2.80** |
+
+We had blamed the spacing, but it is the cheaper of the two waits for what it saves. Half a millisecond gains little, since the runtime's timers count in whole ones. A node still gathers once a lane has 8 batches on their way, so that a burst does not reach the leader as thousands of submissions.
+
+## The allocator's misses
+
+A quarter of the machine's thread was in mimalloc's `malloc`, and 86% of that on one load: the link to the next free block. mimalloc hands out all of a page's free blocks before any that was freed since, so short-lived blocks walk through 64 KiB for each size.
+[An earlier trial](cost-of-a-write.md#what-gained-nothing) of a cache in front of it gained 5% of all threads' time, and was dropped. But that thread is what bounds the rate, and it gains three times as much. These are `bench writes rate`, twice each.
+
+| | writes a second | all nodes, µs for each | the machine's thread, relative |
+| --- | --- | --- | --- |
+| mimalloc alone | 17,200; 17,400 | 237; 239 | 1 |
+| **8 freed blocks of each size up to 2 KiB** | 18,500; 18,500 | 223; 219 | 0.85 |
+| also huge pages for the heap and the regions | 18,500; 19,200 | 219; 208 | 0.84 |
+
+Only threads that last as long as the node keep blocks, so none has to be freed when a thread ends.
+
+## Huge pages
+
+A node's regions need not be shared memory, and private memory can have huge pages. With [that](attempts/huge-pages.patch), an import of 25 million grants into one node took 81 s against 89. Measured against the audit trail's thread, applying took 10% less, and receipts and the reverse index 16% less. Huge pages for the heap too raised a node's peak by a fifth.
+
+It was left out. The process must allow huge pages as a whole, which on many systems gives them to the heap too. And where memory is fragmented the kernel compacts it on the thread that asks, which here is the one that every write waits for. We had no such machine to try that on.
+
+## Starts
+
+A killed follower served again after 2.1 to 2.4 s with either release, and we took that for loading. **It is N4**: a node vouches for nothing in its first 2 s. With 10 and with 25 million grants a killed node served after 2.1 and 2.2 s. So no start can be a quarter of 0.3's unless that took over 8 s.
+
+Only a replay outlasts those 2 s beside a small state. An entry takes 14 to 28 µs, so 125,000 take up to 3.5 s, and 50,000 up to 1.4. A snapshot is now due after one entry for each 8 KiB of the last, but between those two numbers. A state of 1 GB or more is as before, so that its base is not written more often. The gain is calculated, and was not measured.
+
+## What is out of reach
+
+| target | what bounds it |
+| --- | --- |
+| a lone write in 0.55 of the time | Of the 3.7 ms of a traced write, 1.1 are wake-ups and 2.5 are code that runs cold, or the sync. Removing a hand-off saves only its wake-up of about 75 µs, and [three that were tried](cost-of-a-write.md#what-gained-nothing) showed that. The target needs 1.3 ms. No hand-off was removed this time. |
+| twice the single writes a second | The machine's thread. Writing the index is now 15% of it, the receipt 10%, looking up names 10%, former names 7% and keys 7%. One ledger batch for many entries would share only some of the first. |
+| SCIM at 3 times | Copying and dropping the paths of five shared trees is about 55% of that thread, mostly the counts of each branch's children, which miss the cache. Without any of it, the gain would be 2.2 times. |
+| a billion facts | [Not only a constant](importing.md#a-billion-facts), and not run. |
