@@ -83,6 +83,9 @@ pub(crate) enum WriteError {
     /// Nothing was applied. A node that is leaving would never learn that the write is in force.
     #[error("this node is joining the cluster or has left it; use another")]
     OffTheRoster,
+    /// Nothing was applied. See [`returning`].
+    #[error("this node has just started, and takes no change until it has caught up; use another")]
+    Returning,
     /// Nothing was applied, since old nodes may still be feeding servers (H4).
     #[error(
         "a new cluster takes no request until all its running nodes have served for {} s: \
@@ -310,8 +313,10 @@ impl Writer {
             Box::pin(sleep(START_POLL)).await;
         }
         refuse_if_retired(&self.leases)?;
-        let takes_writes = self.leases.is_granting() && !self.leaves_writes_to_others();
-        Ok(takes_writes.then_some(()).ok_or(ProposeError::NotApplied)?)
+        if self.leaves_writes_to_others() {
+            return Err(WriteError::Returning);
+        }
+        Ok(self.leases.is_granting().then_some(()).ok_or(ProposeError::NotApplied)?)
     }
 
     /// Enters in the audit trail what `actor` is about to do outside the log, and judges their right

@@ -13,6 +13,7 @@ impl From<WriteError> for Problem {
             | WriteError::Rationed
             | WriteError::HeldBack => Self::new(ProblemKind::Overloaded, error),
             WriteError::OffTheRoster
+            | WriteError::Returning
             | WriteError::JustFounded
             | WriteError::Paused
             | WriteError::Retired(_)

@@ -9,7 +9,6 @@ use inforce_api::Timestamp;
 use inforce_enrol::{Reply, Request};
 use inforce_http::{Endpoint, Listener, Secret};
 use inforce_link::{Certificate, Generation, new_key};
-use inforce_log::ProposeError;
 use rcgen::PublicKeyData;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -61,7 +60,7 @@ async fn a_node_that_is_loading_holds_a_write_only_if_no_other_is_further_on() {
         eventually(async || node.reader.leases.is_listened_to() != is_held).await;
 
         let at_once = node.writer.await_recovery().now_or_never();
-        let is_refused = matches!(at_once, Some(Err(WriteError::Log(ProposeError::NotApplied))));
+        let is_refused = matches!(at_once, Some(Err(WriteError::Returning)));
         assert!(if is_held { at_once.is_none() } else { is_refused }, "{nodes}: {at_once:?}");
         drop(held_up);
         cluster.stop().await;
