@@ -54,7 +54,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Waiting and neighbours](waiting-and-neighbours.md) | A check waits briefly for a lapsed lease, and can ask another server. | stands |
 | [Paused servers](paused-servers.md) | A guest also reads its host's clock, or else each check waits for a round trip. | stands |
 | [A worker that asks the nodes for itself](asking-the-nodes.md) | A model says what a check's own proof must be, and that a node must rule out a revert before it replies. | built, in [a worker's own proof](own-proofs.md) |
-| [A worker's own proof](own-proofs.md) | One datagram goes to each of a majority. Peers' floors guard against a reverted node, and a share of the checks against a flood. | stands |
+| [A worker's own proof](own-proofs.md) | One datagram goes to each of a majority. A share of the checks guards against a flood. | stands |
+| [A proof beside a reverted node](ties.md) | Each node states its end of its links, so two replies show whatever revert a link would. | stands |
 | [Witnesses](witnesses.md) | A distant site without clocks asks two of its relays for the time, on the operator's word in their certificates. | stands |
 | [Shared or private caches](shared-or-private.md) | One cache for each server is the default. | stands |
 | [Sharing snapshots](sharing-snapshots.md) | Servers that load together pass the snapshot down a tree. | stands |

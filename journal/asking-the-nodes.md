@@ -3,7 +3,7 @@
 **Decision.** A check on a machine that trusts no clock may prove itself by one datagram to each of a majority of the nodes, under the rule Q6 below. The rule is sound without any lease or clock.
 But **a datagram loses a protection that a link gives today**, so a node must look for a revert before each reply, or the check must hear one node more.
 
-**Status: built**, with a third answer to a reverted node. [Its own entry](own-proofs.md) has that, and all that the model leaves out. [The model](../lab/models/src/proofs.rs) has the rule, and `cargo test -p inforce-models proofs -- --nocapture` prints each counterexample.
+**Status: built**, with [another answer to a reverted node](ties.md). [Its own entry](own-proofs.md) has all that the model leaves out. [The model](../lab/models/src/proofs.rs) has the rule, and `cargo test -p inforce-models proofs -- --nocapture` prints each counterexample.
 
 ## The problem
 

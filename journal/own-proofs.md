@@ -1,11 +1,13 @@
 # A worker's own proof
 
-**Decision.** On a machine that trusts no clock, the worker sends one datagram of 96 bytes to a steady relay, or else to each of a majority of the nodes, and hedges once ([Q6 and Q7](../docs/rules-servers.md#a-proof)).
+**Decision.** On a machine that trusts no clock, the worker sends one datagram of 232 bytes to a steady relay, or else to each of a majority of the nodes, and hedges once ([Q6 and Q7](../docs/rules-servers.md#a-proof)).
 Rounds through the agent remain, but only as the path for checks that cannot or may not ask.
 
 **Status: stands.** [The model's entry](asking-the-nodes.md) has the problem and the argument. This one has what it took to build.
 
 ## A reverted node
+
+**This first answer rested on timing, and [ties](ties.md) have replaced it.** Only the peers' floors remain.
 
 The model showed that a datagram lacks a protection that a link gives: a node that is put back to a snapshot answers with its old floor, and a lagging node completes the majority.
 

@@ -1,7 +1,9 @@
 //! The formats of links, and of what caches and nodes say on them, held to their golden file.
 
 use inforce_golden::Golden;
-use inforce_protocol::proof::{Issued, Pass, Reading, Reply, Statement, Thinning, Weight};
+use inforce_protocol::proof::{
+    Issued, MAX_TIES, NodeTag, Pass, Reading, Reply, Statement, Thinning, Tie, Ties, Weight,
+};
 use inforce_protocol::sharing::{Digests, Fallback, Offer, Source, Ticket};
 use inforce_protocol::{
     Foundings, FromFeeder, FromNode, FromRelay, Head, Mark, Moment, Origin, Position,
@@ -16,7 +18,10 @@ const PASS: Pass = Pass { ticket: 7, key: [3; 16] };
 
 fn reply() -> Reply {
     let floor = Mark { position: Position(5), hash: 6 };
-    let statement = Statement { origin: Origin(4), floor, unix_ms: 8, weight: Weight::Vote };
+    let tie =
+        Tie { peer: NodeTag(11), pinged: Moment(12), answered: Moment(13), vouched: Position(14) };
+    let ties = Ties { own: NodeTag(10), list: [tie; MAX_TIES] };
+    let statement = Statement { origin: Origin(4), floor, unix_ms: 8, weight: Weight::Vote, ties };
     let reading = Reading { start: 1, boot: 2, at: Moment(3) };
     Reply { nonce: 9, reading, statement: Some(statement), thinning: Thinning::of(2) }
 }

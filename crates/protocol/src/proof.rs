@@ -14,13 +14,15 @@ mod contacts;
 mod datagram;
 mod peers;
 mod thinning;
+mod ties;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::contacts::{Contact, Contacts, MAX_CONTACTS, Role};
 pub use self::datagram::{DATAGRAM_BYTES, Datagram, Pass, ticket_of};
-pub use self::peers::PeerFloors;
+pub use self::peers::{PeerAnswer, PeerNotes};
 pub use self::thinning::{Demand, Thinning};
+pub use self::ties::{MAX_TIES, NodeTag, Tie, Ties};
 pub use crate::witness::Reading;
 use crate::{Mark, Moment, Origin, WallTime};
 
@@ -55,13 +57,13 @@ pub struct Statement {
     pub unix_ms: u64,
     /// What it counts for.
     pub weight: Weight,
+    /// Q6b: what its maker remembers of its peers.
+    pub ties: Ties,
 }
 
 /// What one [`Statement`] counts for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Weight {
-    /// Q6b: a node's that has not lately heard its peers, and so may lack what a reverted one has forgotten.
-    Doubted,
     /// One node's.
     Vote,
     /// A majority's, by the word of a relay whose clock is steady (T1).
@@ -85,6 +87,13 @@ impl Basis {
     /// What it comes to `now`, which must have been read after the request arrived.
     pub fn state(self, now: Moment, weight: Weight) -> Option<Statement> {
         let Self { origin, floor, clock, until } = self;
-        (now < until).then(|| Statement { origin, floor, unix_ms: clock.unix_ms(now), weight })
+        let ties = Ties::default();
+        (now < until).then(|| Statement {
+            origin,
+            floor,
+            unix_ms: clock.unix_ms(now),
+            weight,
+            ties,
+        })
     }
 }

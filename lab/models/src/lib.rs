@@ -11,5 +11,6 @@ pub mod relays;
 mod rosters;
 mod search;
 pub mod stages;
+pub mod ties;
 
 pub use search::{Model, Trace, check, find};

@@ -1,6 +1,6 @@
-//! A worker that asks the nodes for itself: the proposed rule Q6 of `journal/asking-the-nodes.md`.
+//! A worker that asks the nodes for itself: rule Q6. [`crate::ties`] has how the product meets a revert.
 //!
-//! The product does not have this rule yet. No lease and no clock takes part in it, so the model has
+//! No lease and no clock takes part in it, so the model has
 //! neither, and a pause of any machine is just a span without its steps. A node may vouch for anything
 //! at any time, as it does once the server's lease has run out. A datagram stays deliverable for ever,
 //! so it can be lost, repeated, late or overtaken. A node replies with the lowest floor that the rule

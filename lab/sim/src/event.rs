@@ -3,10 +3,10 @@
 use std::rc::Rc;
 
 use inforce_protocol::policy::Probe;
-use inforce_protocol::proof::Reply;
+use inforce_protocol::proof::{PeerAnswer, Reply};
 use inforce_protocol::witness::Reading;
 use inforce_protocol::{
-    self as protocol, AgentId, Grant, Incarnation, NodeGrant, Origin, Position, Range,
+    self as protocol, AgentId, Grant, Incarnation, Moment, NodeGrant, Origin, Position, Range,
     SignedRecord, Stint, ToFeeder, Vouch,
 };
 
@@ -48,8 +48,9 @@ pub(crate) enum ToNode {
     /// A relay asks for what it cannot give this server by itself.
     Fetch(RelayAt, ServerId, Wanted),
     Vouch(NodeId, Vouch),
-    Probe(NodeId, Probe),
-    Echo(Probe),
+    /// It serves as a ping too (Q6b), and so says when it was sent.
+    Probe(NodeId, Probe, Moment),
+    Echo(NodeId, Probe, PeerAnswer),
     /// Another node asks for this one's founding records.
     Show(NodeId, Option<Origin>),
     Records(Party, Rc<[SignedRecord]>),

@@ -1,12 +1,14 @@
 //! A machine that may run a node: its clock, its starts and its crashes.
 
 mod disk;
+mod hearsay;
 mod process;
 
 pub(crate) use disk::{Disk, Shown};
-use inforce_protocol::Position;
+pub(crate) use hearsay::Image;
 use inforce_protocol::node::Grantor;
-use inforce_protocol::proof::{Statement, Weight};
+use inforce_protocol::proof::Statement;
+use inforce_protocol::{Moment, Position};
 use process::Process;
 
 use crate::clock::{Clock, Time};
@@ -29,6 +31,8 @@ pub(crate) struct Node<M: Model> {
     pub(crate) up_since: Option<Time>,
     /// A node that waits to be founded has none.
     process: Option<Process<M::Ledger>>,
+    /// What it has been put back to, and when. That answers datagrams until the node starts again (D11).
+    reverted: Option<(Image, Time)>,
     pub(crate) relay: Relay,
 }
 
@@ -42,6 +46,7 @@ impl<M: Model> Node<M> {
             run_id: RunId::default(),
             up_since: None,
             process: None,
+            reverted: None,
             relay: Relay::new(RelayAt::Node(id), trusts_clock, dice),
         }
     }
@@ -61,9 +66,34 @@ impl<M: Model> Node<M> {
         self.process.as_ref().is_some_and(|process| process.is_vouching(now))
     }
 
-    /// What it tells a worker. No node here is reverted, so none needs its peers' floors (Q6b).
+    /// What it tells a worker.
     pub(crate) fn statement(&self, now: Time) -> Option<Statement> {
-        self.process.as_ref()?.basis()?.state(self.clock.read(now), Weight::Vote)
+        match &self.reverted {
+            Some((image, since)) => image.state(now - *since),
+            None => self.image(now)?.state(Time::ZERO),
+        }
+    }
+
+    /// All of its memory that a reply rests on, if it replies.
+    pub(crate) fn image(&self, now: Time) -> Option<Image> {
+        self.process.as_ref()?.image(self.reading(now))
+    }
+
+    /// What its clock shows.
+    pub(crate) fn reading(&self, now: Time) -> Moment {
+        self.clock.read(now)
+    }
+
+    /// Its links break, and only datagrams reach what is in the `image`.
+    pub(crate) fn revert(&mut self, env: &mut Env, image: Image) {
+        self.crash(env);
+        self.reverted = Some((image, env.now));
+    }
+
+    /// Whether its links to `peer` would break if that went back to when this clock showed `then`.
+    pub(crate) fn has_heard_since(&self, peer: &Self, then: Moment) -> bool {
+        let vouched = peer.process.as_ref().map_or(Position::ZERO, Process::vouched);
+        self.process.as_ref().is_none_or(|it| it.hearsay.has_heard_since(peer.id, then, vouched))
     }
 
     /// Whether its state names `peer` as a member.
@@ -112,6 +142,7 @@ impl<M: Model> Node<M> {
 
     fn start(&mut self, env: &mut Env) {
         self.run_id.0 += 1;
+        self.reverted = None;
         self.up_since.get_or_insert(env.now);
         let history = env.disks[self.id.0].history;
         self.process = history.map(|it| Process::start(env, it, self.id, self.run_id, self.clock));
@@ -136,8 +167,11 @@ impl<M: Model> Node<M> {
             ToNode::Feed(from, link, message) => process.feed(env, from, link, message),
             ToNode::Fetch(from, server, wanted) => process.fetch(env, from, server, wanted),
             ToNode::Vouch(from, vouch) => process.hear_vouch(env, from, vouch)?,
-            ToNode::Probe(from, probe) => process.answer_probe(env, from, probe),
-            ToNode::Echo(probe) => self.relay.set_slow(process.echo(env, probe)),
+            ToNode::Probe(from, probe, sent) => process.answer_probe(env, from, probe, sent),
+            ToNode::Echo(from, probe, answer) => {
+                process.hearsay.hear_answer(from, answer);
+                self.relay.set_slow(process.echo(env, probe));
+            }
             ToNode::Start | ToNode::Show(..) | ToNode::Records(..) => {}
         }
         Ok(())

@@ -92,6 +92,7 @@ pub(crate) enum Count {
     Migrations,
     Reverts,
     RelaysReverted,
+    NodesReverted,
     RoundsConfirmed,
     ProofsByDatagram,
     DatagramsLost,

@@ -20,7 +20,7 @@ impl Event {
             Self::Node(_, ToNode::Lease(_, _, message)) => {
                 matches!(message, protocol::ToNode::Summary(_))
             }
-            Self::Node(_, event) => matches!(event, ToNode::Probe(..) | ToNode::Echo(_)),
+            Self::Node(_, event) => matches!(event, ToNode::Probe(..) | ToNode::Echo(..)),
             Self::Relay(_, ToRelay::Timer(_, timer)) => {
                 matches!(timer, RelayTimer::Tick | RelayTimer::Wake(_))
             }
@@ -86,10 +86,10 @@ impl Display for ToNode {
             Self::Feed(from, _, message) => write!(f, "<- {from}: {message:?}"),
             Self::Fetch(from, server, wanted) => write!(f, "<- {from}: for {server}, {wanted:?}"),
             Self::Vouch(from, vouch) => write!(f, "<- {from}: vouches for {}", vouch.position()),
-            Self::Probe(from, _) => write!(f, "<- {from}: a probe"),
+            Self::Probe(from, ..) => write!(f, "<- {from}: a probe"),
             Self::Show(from, _) => write!(f, "<- {from}: asks for records"),
             Self::Records(from, it) => write!(f, "<- {from:?}: {}", records(it)),
-            Self::Echo(_) => write!(f, "<- an echo"),
+            Self::Echo(..) => write!(f, "<- an echo"),
         }
     }
 }

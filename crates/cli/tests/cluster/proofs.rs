@@ -1,5 +1,6 @@
 //! Workers that ask the nodes and relays for themselves (Q6), and what those answer.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,8 +8,10 @@ use std::time::Duration;
 use inforce_api::WriteRequest;
 use inforce_faults::{Datagrams, Flow};
 use inforce_link::{NodeAddress, Purpose};
-use inforce_protocol::proof::{DATAGRAM_BYTES, Issued, Pass, Role, Statement, Weight};
-use inforce_protocol::{ClockSetting, LeaseLength};
+use inforce_protocol::proof::{
+    Contact, DATAGRAM_BYTES, Issued, Pass, Reading, Reply, Role, Statement, Thinning, Tie, Weight,
+};
+use inforce_protocol::{ClockSetting, LeaseLength, Position};
 use inforce_worker::Cache;
 use reqwest::Method;
 use tokio::net::UdpSocket;
@@ -84,8 +87,9 @@ impl Asker {
         self.exchange(&self.pass.request(8), SILENCE).await.is_none()
     }
 
-    async fn weight(&self) -> Option<Weight> {
-        self.statement().await.map(|it| it.weight)
+    async fn ties(&self) -> Option<usize> {
+        let ties = self.statement().await?.ties.list;
+        Some(ties.iter().filter(|it| **it != Tie::default()).count())
     }
 }
 
@@ -130,13 +134,13 @@ async fn no_majority_states_a_floor_below_an_acknowledged_write() {
 }
 
 #[tokio::test]
-async fn a_node_states_what_its_peers_have_vouched_for_and_is_doubted_once_it_hears_none() {
+async fn a_node_states_what_its_peers_have_vouched_for_and_no_tie_once_it_hears_none() {
     let cluster = start(|config| config.proxied_nodes = true).await;
     let leader = cluster.leader().await.unwrap().name.clone();
     let index = cluster.nodes().iter().position(|it| it.name != leader).unwrap();
     let lagging = &cluster.nodes()[index];
     let asker = Asker::of(&cluster, &lagging.address).await;
-    eventually("it is in touch", async || asker.weight().await == Some(Weight::Vote)).await;
+    eventually("it is in touch", async || asker.ties().await == Some(2)).await;
 
     cluster.network.block_around(&lagging.name, &[Purpose::Raft]);
     let other = cluster.client.only((index + 1) % 3);
@@ -146,7 +150,49 @@ async fn a_node_states_what_its_peers_have_vouched_for_and_is_doubted_once_it_he
     eventually("it states a floor that it has not applied", knows).await;
 
     cluster.network.set_around(&lagging.name, Flow::Cut);
-    eventually("it is doubted", async || asker.weight().await == Some(Weight::Doubted)).await;
+    eventually("it is out of touch", async || asker.ties().await == Some(0)).await;
+}
+
+/// What a node has stated earlier is just what it would state once it was put back to then.
+#[tokio::test]
+async fn a_reverted_node_and_one_that_was_paused_after_its_snapshot_make_no_proof() {
+    let cluster = start(|_| ()).await;
+    let cache = handle(&cluster, 3).await;
+    let askers = askers(&cluster).await;
+    let is_proof = |statements: [Option<Statement>; 2]| {
+        let reply_of = |contact: &Contact| {
+            let statement =
+                statements[askers[..2].iter().position(|it| it.pass == contact.pass)?];
+            let reading = Reading::default();
+            Some(Reply { nonce: 0, reading, statement, thinning: Thinning::NONE })
+        };
+        cache.contacts().prove(Position(u64::MAX), u64::MAX, reply_of)
+    };
+    let snapshot = Cell::new(None);
+    let agree = async || {
+        snapshot.set(askers[0].statement().await);
+        is_proof([snapshot.get(), askers[1].statement().await])
+    };
+    eventually("two nodes bear each other out", agree).await;
+    let reverted = snapshot.get().unwrap();
+    let tie_to = |it: Statement, peer| it.ties.list.into_iter().find(|it| it.peer == peer);
+    let is_shown = async || {
+        let Some(paused) = askers[1].statement().await else { return false };
+        let Some(tie) = tie_to(paused, reverted.ties.own) else { return false };
+        let is_later = tie.answered > tie_to(reverted, paused.ties.own).unwrap().pinged;
+        // No clock of theirs tells, as if the two had been stopped within a moment.
+        let paused = Statement { unix_ms: reverted.unix_ms, ..paused };
+        assert_eq!(is_proof([Some(reverted), Some(paused)]), !is_later);
+        is_later
+    };
+    eventually("the other has heard from it since", is_shown).await;
+
+    let position = cluster.write([reader("ana").grant()]).await.token.position;
+    let knows = async || {
+        let tie = askers[1].statement().await.and_then(|it| tie_to(it, reverted.ties.own));
+        tie.is_some_and(|it| it.vouched >= position)
+    };
+    eventually("the other states its vouch", knows).await;
 }
 
 #[tokio::test]

@@ -9,7 +9,8 @@ use std::time::Duration;
 use inforce_index::machine::MachineClock;
 use inforce_index::{Began, Proof, Question, ReadError, Reader, Writer, boottime};
 use inforce_protocol::proof::{
-    Contact, Contacts, DATAGRAM_BYTES, Pass, Reading, Reply, Role, Statement, Thinning, Weight,
+    Contact, Contacts, DATAGRAM_BYTES, MAX_TIES, NodeTag, Pass, Reading, Reply, Role, Statement,
+    Thinning, Tie, Ties, Weight,
 };
 use inforce_protocol::witness::Warrant;
 use inforce_protocol::{Mark, Moment, Origin, Position};
@@ -57,7 +58,11 @@ impl Node {
 
     fn reply(&self, Asked { nonce, by }: Asked, floor: u64) {
         let floor = Mark { position: Position(floor), hash: 0 };
-        let statement = Statement { origin: Origin(1), floor, unix_ms: 0, weight: Weight::Vote };
+        // With one tag for all, each is tied to every other.
+        let tie = Tie { peer: NodeTag(1), ..Tie::default() };
+        let ties = Ties { own: tie.peer, list: [tie; MAX_TIES] };
+        let statement =
+            Statement { origin: Origin(1), floor, unix_ms: 0, weight: Weight::Vote, ties };
         let reply = Reply {
             nonce,
             reading: Reading::default(),

@@ -177,7 +177,7 @@ pub(crate) async fn serve_peer(
                 };
             if let Some(pong) = pong {
                 leases.peers.pauses.hear(peer, pong);
-                leases.hear_floor(peer, pong.asked(), floor);
+                leases.hear_floor(peer, pong, floor);
             }
             if let Some(probe) = echo {
                 leases.meter.lock().echo(clock::now(), probe);
@@ -233,6 +233,13 @@ async fn hear(
     let mut is_first = true;
     loop {
         let Message { vouch, in_force, heartbeat, holds } = Message::receive(&mut link).await?;
+        // Q6b: before the vouch is counted, and the ping is answered.
+        leases.hearsay.note(|notes| {
+            notes.hear_vouch(peer.name, vouch.position());
+            if let Some(ping) = heartbeat.as_ref().and_then(|it| it.ping) {
+                notes.hear_ping(peer.name, ping.sent());
+            }
+        });
         {
             let mut tally = leases.cluster.tally.lock();
             if std::mem::take(&mut is_first) {

@@ -7,22 +7,35 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use inforce_feed::clock;
 use inforce_index::boottime;
-use inforce_protocol::proof::{PeerFloors, Statement, Weight};
-use inforce_protocol::{Mark, Membership, Moment, NodeName, Origin};
+use inforce_protocol::proof::{NodeTag, PeerAnswer, PeerNotes, Statement, Weight};
+use inforce_protocol::{Mark, Membership, NodeName, Origin};
 
 use super::Leases;
+use crate::pauses::Pong;
 
 /// A node's own floor, as it tells a peer. One that grants nothing has none.
 pub(crate) type Floor = Option<(Origin, Mark)>;
 
-/// The peers' floors, and who the peers are.
-#[derive(Default)]
+/// What the peers have said, and who they are.
 pub(super) struct Hearsay {
-    floors: ArcSwap<PeerFloors>,
+    notes: ArcSwap<PeerNotes>,
     membership: ArcSwap<Membership>,
 }
 
 impl Hearsay {
+    pub(super) fn new(own: NodeTag) -> Self {
+        Self { notes: ArcSwap::from_pointee(PeerNotes::new(own)), membership: ArcSwap::default() }
+    }
+
+    /// Workers are told of it from the return on.
+    pub(super) fn note(&self, change: impl Fn(&mut PeerNotes)) {
+        self.notes.rcu(|notes| {
+            let mut notes = PeerNotes::clone(notes);
+            change(&mut notes);
+            notes
+        });
+    }
+
     pub(super) fn follow(&self, membership: &Arc<Membership>) {
         if !Arc::ptr_eq(&self.membership.load(), membership) {
             self.membership.store(Arc::clone(membership));
@@ -35,21 +48,19 @@ impl Leases {
     pub(crate) fn statement(&self) -> Option<Statement> {
         let basis = self.granting.basis().filter(|_| !self.peers.pauses.is_suspect())?;
         let alone = basis.state(clock::now(), Weight::Vote)?;
-        let Hearsay { floors, membership } = &self.hearsay;
-        Some(floors.load().complete(boottime(), self.name, &membership.load().roster, alone))
+        let Hearsay { notes, membership } = &self.hearsay;
+        Some(notes.load().complete(boottime(), &membership.load().roster, alone))
     }
 
     pub(super) fn floor_for_peers(&self) -> Floor {
         self.granting.basis().map(|it| (it.origin, it.floor))
     }
 
-    /// `peer` has answered a ping that this node sent when it `asked`.
-    pub(super) fn hear_floor(&self, peer: NodeName, asked: Moment, floor: Floor) {
-        let Some((origin, floor)) = floor.filter(|_| asked <= boottime()) else { return };
-        self.hearsay.floors.rcu(|floors| {
-            let mut floors = PeerFloors::clone(floors);
-            floors.hear(peer, asked, origin, floor);
-            floors
-        });
+    /// `peer` had this `floor` when it answered a ping.
+    pub(super) fn hear_floor(&self, peer: NodeName, pong: Pong, floor: Floor) {
+        let answer = PeerAnswer { asked: pong.asked(), started: pong.started(), floor };
+        if answer.asked <= boottime() {
+            self.hearsay.note(|notes| notes.hear_answer(peer, answer));
+        }
     }
 }

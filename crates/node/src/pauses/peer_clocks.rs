@@ -27,6 +27,13 @@ const LONGEST_DOUBT: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Ping(pub(super) u64);
 
+impl Ping {
+    /// By its sender's clock.
+    pub(crate) fn sent(self) -> Moment {
+        Moment(self.0)
+    }
+}
+
 /// The answer to a [`Ping`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Pong {
@@ -39,14 +46,18 @@ pub(crate) struct Pong {
 impl Pong {
     /// When the ping was sent, by the clock of the node that gets this.
     pub(crate) fn asked(self) -> Moment {
-        Moment(self.ping.0)
+        self.ping.sent()
+    }
+
+    pub(crate) fn started(self) -> Moment {
+        Moment(self.started)
     }
 }
 
 #[derive(Debug)]
 pub(crate) struct PeerClocks {
     is_needed: bool,
-    pub(super) started: Moment,
+    pub(crate) started: Moment,
     next_ping: AtomicU64,
     /// Wakes the gossip when a request waits for a ping.
     pub(crate) is_awaited: Notify,

@@ -11,9 +11,6 @@ use crate::{Head, Origin, Position};
 /// Room for a site's relays and a large roster. Any beyond these are not asked.
 pub const MAX_CONTACTS: usize = 12;
 
-/// Q6b: nodes whose wall clocks are further apart than this may have been stopped at different times.
-const SAME_TIME_MS: u64 = 200;
-
 /// A machine that a worker may ask.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Contact {
@@ -136,7 +133,8 @@ impl Contacts {
         votes.sort_unstable_by_key(|it| std::cmp::Reverse(it.unix_ms));
         // C8, H7: a cache whose clock is behind the nodes' has been paused, and must hear of that first.
         let is_on_time = votes.get(self.majority() - 1).is_some_and(|it| it.unix_ms <= unix_ms);
-        is_on_time && (votes.len() > self.majority() || rule_out_a_revert(&votes))
+        let shares_two = votes.len() + self.majority() >= self.voters + 2;
+        is_on_time && (shares_two || bear_each_other_out(&votes, position))
     }
 
     fn majority(&self) -> usize {
@@ -144,11 +142,14 @@ impl Contacts {
     }
 }
 
-/// Q6b: a bare majority may share only one node with the one that vouched. If that has been
-/// reverted, the others must have heard from a peer what it has forgotten.
-fn rule_out_a_revert(votes: &[Statement]) -> bool {
-    let spread_ms = votes[0].unix_ms - votes[votes.len() - 1].unix_ms;
-    votes.iter().all(|it| it.weight >= Weight::Vote) && spread_ms <= SAME_TIME_MS
+/// Q6b: a bare majority may share only one node with the one that vouched. If that has been reverted,
+/// each of the others that has heard from it since its snapshot shows that.
+fn bear_each_other_out(votes: &[Statement], position: Position) -> bool {
+    let is_borne_out = |(nth, one): (usize, &Statement)| {
+        let mut others = votes[..nth].iter().chain(&votes[nth + 1..]);
+        others.all(|other| other.ties.bear_out(&one.ties, position))
+    };
+    votes.iter().enumerate().all(is_borne_out)
 }
 
 #[cfg(test)]

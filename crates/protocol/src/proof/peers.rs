@@ -1,83 +1,164 @@
-//! Q6b: how a node makes up for what a reverted peer has forgotten.
+//! Q6b: what a node notes of its peers' gossip, to state it to workers.
 //!
-//! A node that is put back to a snapshot forgets its vouches, and a datagram, unlike a link, does not
-//! break for that. No look of its own can be both quick and sure. But a write in force has the vouch
-//! of a majority, so each node asks its peers for their floors with every ping, and states the highest.
-//! While a majority has lately answered it, its own statement covers every write that is older than
-//! those pings, whatever any other node has forgotten since.
+//! It states a [`Tie`] to each peer that has lately answered it. It also states the highest floor that
+//! came with those answers, which covers a vouch that it has missed, should a reverted peer get a new link.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Statement, Weight};
-use crate::{Mark, Moment, NodeName, Origin, Roster};
+use super::{NodeTag, Statement, Tie, Ties};
+use crate::{Mark, Moment, NodeName, Origin, Position, Roster};
 
-/// Three pings. No hypervisor stops a guest, loads a snapshot and resumes it in less.
+/// Three pings. A tie must not outlast its link, which is dropped after a second of silence.
 const LATELY: Duration = Duration::from_millis(300);
 
-/// What a node's peers have told it of their floors.
-#[derive(Clone, Debug, Default)]
-pub struct PeerFloors {
-    answers: BTreeMap<NodeName, Answer>,
+/// Two replies are not read at one instant, and an answer in between looks like a revert, which costs
+/// the check one reply more. Each write may send a ping, so a tie takes up answers only this often.
+const TIE_STEP: Duration = Duration::from_millis(40);
+
+/// What a node's peers have told it.
+#[derive(Clone, Debug)]
+pub struct PeerNotes {
+    own: NodeTag,
+    peers: BTreeMap<NodeName, Note>,
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+struct Note {
+    tie: Tie,
+    floor: Option<(Origin, Mark)>,
+}
+
+/// A peer's answer to a ping.
 #[derive(Clone, Copy, Debug)]
-struct Answer {
-    asked: Moment,
-    origin: Origin,
-    floor: Mark,
+pub struct PeerAnswer {
+    /// When the ping was sent.
+    pub asked: Moment,
+    /// When the peer's process started, by its own clock.
+    pub started: Moment,
+    /// Its own floor, if it serves any history.
+    pub floor: Option<(Origin, Mark)>,
 }
 
-impl PeerFloors {
-    /// `peer` had this `floor` in the history `origin`, after this node `asked` it.
-    pub fn hear(&mut self, peer: NodeName, asked: Moment, origin: Origin, floor: Mark) {
-        self.answers.retain(|_, it| asked < it.asked + 100 * LATELY);
-        self.answers.insert(peer, Answer { asked, origin, floor });
+impl PeerNotes {
+    /// Those of a node that has just started.
+    pub fn new(own: NodeTag) -> Self {
+        Self { own, peers: BTreeMap::new() }
     }
 
-    /// What the node `own` states to a worker, if by itself it would say `alone`. `now` is by the
-    /// clock that its pings carry.
-    pub fn complete(
-        &self,
-        now: Moment,
-        own: NodeName,
-        roster: &Roster,
-        alone: Statement,
-    ) -> Statement {
-        let answer_of = |node: &NodeName| {
-            self.answers.get(node).filter(|it| it.origin == alone.origin && now < it.asked + LATELY)
-        };
-        let floors = roster.0.iter().filter_map(answer_of).map(|it| it.floor);
-        let floor = floors.chain([alone.floor]).max_by_key(|it| it.position).unwrap_or(alone.floor);
-        let is_in_touch = roster.reached_by_majority(|it| *it == own || answer_of(it).is_some());
-        let weight = if is_in_touch { alone.weight } else { Weight::Doubted };
-        Statement { floor, weight, ..alone }
+    /// `peer` sent a ping `at` this moment of its own clock. Publish that before it is answered.
+    pub fn hear_ping(&mut self, peer: NodeName, at: Moment) {
+        self.peers.entry(peer).or_default().tie.pinged = at;
+    }
+
+    /// `peer` has vouched for `position`.
+    pub fn hear_vouch(&mut self, peer: NodeName, position: Position) {
+        self.peers.entry(peer).or_default().tie.vouched = position;
+    }
+
+    /// `peer` has answered one of this node's pings.
+    pub fn hear_answer(
+        &mut self,
+        peer: NodeName,
+        PeerAnswer { asked, started, floor }: PeerAnswer,
+    ) {
+        self.peers.retain(|_, it| it.floor.is_none() || asked < it.tie.answered + 100 * LATELY);
+        let note = self.peers.entry(peer).or_default();
+        let tag = NodeTag::of(&peer, started);
+        if std::mem::replace(&mut note.tie.peer, tag) != tag {
+            // It may be by the clock of another boot.
+            note.tie.pinged = Moment::ZERO;
+        }
+        if asked >= note.tie.answered + TIE_STEP {
+            note.tie.answered = asked;
+        }
+        note.floor = floor;
+    }
+
+    /// What the node states to a worker, if by itself it would say `alone`. `now` is by the clock that
+    /// its pings carry.
+    pub fn complete(&self, now: Moment, roster: &Roster, alone: Statement) -> Statement {
+        let mut statement = Statement { ties: Ties { own: self.own, ..Ties::default() }, ..alone };
+        let mut places = statement.ties.list.iter_mut();
+        let notes = roster.0.iter().filter_map(|it| self.peers.get(it));
+        for Note { tie, floor } in notes.filter(|it| now < it.tie.answered + LATELY) {
+            let Some((_, floor)) = floor.filter(|(origin, _)| *origin == alone.origin) else {
+                continue;
+            };
+            if floor.position > statement.floor.position {
+                statement.floor = floor;
+            }
+            places.next().into_iter().for_each(|place| *place = *tie);
+        }
+        statement
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Position;
+    use crate::proof::Weight;
     use crate::roster::tests::roster;
 
-    #[test]
-    fn a_node_states_its_peers_floors_and_is_doubted_unless_a_majority_has_lately_answered() {
-        let name = |name: &str| name.parse::<NodeName>().unwrap();
-        let mark = |position| Mark { position: Position(position), hash: 1 };
+    const START: Moment = Moment(1_000_000_000);
+
+    fn name(name: &str) -> NodeName {
+        name.parse().unwrap()
+    }
+
+    fn mark(position: u64) -> Mark {
+        Mark { position: Position(position), hash: 1 }
+    }
+
+    fn tag(of: &str) -> NodeTag {
+        NodeTag::of(&name(of), Moment::ZERO)
+    }
+
+    fn answer(asked: Moment, origin: u64, floor: u64) -> PeerAnswer {
+        PeerAnswer { asked, started: Moment::ZERO, floor: Some((Origin(origin), mark(floor))) }
+    }
+
+    fn stated(notes: &PeerNotes, now: Moment) -> Statement {
+        let ties = Ties::default();
         let alone =
-            Statement { origin: Origin(1), floor: mark(5), unix_ms: 0, weight: Weight::Vote };
-        let stated = |peers: &PeerFloors, now| {
-            let statement = peers.complete(now, name("a"), &roster("abc"), alone);
-            (statement.floor.position.0, statement.weight)
+            Statement { origin: Origin(1), floor: mark(5), unix_ms: 0, weight: Weight::Vote, ties };
+        notes.complete(now, &roster("abc"), alone)
+    }
+
+    #[test]
+    fn a_node_states_the_floors_and_ties_of_the_voters_that_have_lately_answered() {
+        let summary = |notes: &PeerNotes, now| {
+            let Statement { floor, ties, .. } = stated(notes, now);
+            (floor.position.0, ties.list[0].peer)
         };
-        let asked = Moment(1);
-        let mut peers = PeerFloors::default();
-        peers.hear(name("d"), asked, Origin(1), mark(7));
-        peers.hear(name("c"), asked, Origin(2), mark(8));
-        assert_eq!(stated(&peers, asked), (5, Weight::Doubted), "no voter of its history");
-        peers.hear(name("b"), asked, Origin(1), mark(9));
-        assert_eq!(stated(&peers, asked), (9, Weight::Vote));
-        assert_eq!(stated(&peers, asked + LATELY).1, Weight::Doubted);
+        let mut notes = PeerNotes::new(tag("a"));
+        notes.hear_answer(name("d"), answer(START, 1, 7));
+        notes.hear_answer(name("c"), answer(START, 2, 8));
+        assert_eq!(summary(&notes, START), (5, NodeTag::default()), "no voter of its history");
+        notes.hear_answer(name("b"), answer(START, 1, 9));
+        assert_eq!(summary(&notes, START), (9, tag("b")));
+        assert_eq!(summary(&notes, START + LATELY), (5, NodeTag::default()));
+    }
+
+    #[test]
+    fn a_flood_of_pings_moves_a_tie_only_now_and_then() {
+        let mut notes = PeerNotes::new(tag("a"));
+        let answered = [START, START + TIE_STEP / 2, START + TIE_STEP].map(|asked| {
+            notes.hear_answer(name("b"), answer(asked, 1, 5));
+            stated(&notes, asked).ties.list[0].answered
+        });
+        assert_eq!(answered, [START, START, START + TIE_STEP]);
+    }
+
+    #[test]
+    fn a_ping_from_before_a_peers_reboot_does_not_pass_for_a_later_one() {
+        let mut notes = PeerNotes::new(tag("a"));
+        notes.hear_answer(name("b"), answer(START, 1, 5));
+        notes.hear_ping(name("b"), Moment(900));
+        let before = stated(&notes, START).ties.list[0];
+        notes.hear_answer(name("b"), PeerAnswer { started: Moment(1), ..answer(START, 1, 5) });
+        let after = stated(&notes, START).ties.list[0];
+        assert_eq!((before.pinged, after.pinged), (Moment(900), Moment::ZERO));
+        assert_ne!(before.peer, after.peer);
     }
 }

@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use inforce_protocol::node::{Collector, Grantor, SURVEY_EVERY};
 use inforce_protocol::policy::{DelayMeter, Probe};
-use inforce_protocol::proof::Basis;
+use inforce_protocol::proof::PeerAnswer;
 use inforce_protocol::{
     self as protocol, MAX_LEASE, Moment, NodeGrant, Position, SMALL_RANGE_BYTES, ToFeeder, Vouch,
 };
 
+use super::hearsay::{Hearsay, Image};
 use crate::clock::{Clock, Time, ms};
 use crate::env::Env;
 use crate::event::{
@@ -47,6 +49,7 @@ pub(super) struct Process<L> {
     grantor: Grantor,
     collector: Collector,
     meter: DelayMeter,
+    pub(super) hearsay: Hearsay,
     in_force: Position,
     vouch: Vouch,
     gossip_due: bool,
@@ -83,6 +86,7 @@ impl<L: Ledger> Process<L> {
             grantor: Grantor::new(clock.read(env.now), id.name()),
             collector: Collector::default(),
             meter: DelayMeter::new(clock.read(env.now)),
+            hearsay: Hearsay::new(id, clock.read(env.now)),
             in_force: Position::ZERO,
             vouch: Vouch::default(),
             gossip_due: false,
@@ -123,8 +127,14 @@ impl<L: Ledger> Process<L> {
         &env.logs[self.applied.history.0]
     }
 
-    pub(super) fn basis(&self) -> Option<Basis> {
-        self.grantor.basis()
+    pub(super) fn image(&self, taken: Moment) -> Option<Image> {
+        let basis = self.grantor.basis()?;
+        let membership = Arc::clone(&self.applied.head.membership);
+        Some(Image { taken, basis, notes: self.hearsay.notes.clone(), membership })
+    }
+
+    pub(super) fn vouched(&self) -> Position {
+        self.vouch.position()
     }
 
     pub(super) fn in_force(&self) -> Position {
@@ -214,6 +224,7 @@ impl<L: Ledger> Process<L> {
     }
 
     pub(super) fn hear_vouch(&mut self, env: &mut Env, from: NodeId, vouch: Vouch) -> Verdict {
+        self.hearsay.hear_vouch(from, vouch.position());
         if !self.knows_of(from) || vouch.position() <= self.collector.vouched_by(&from.name()) {
             return Ok(());
         }
@@ -227,18 +238,28 @@ impl<L: Ledger> Process<L> {
         self.meter.is_slow()
     }
 
-    pub(super) fn answer_probe(&mut self, env: &mut Env, from: NodeId, probe: Probe) {
+    pub(super) fn answer_probe(
+        &mut self,
+        env: &mut Env,
+        from: NodeId,
+        probe: Probe,
+        asked: Moment,
+    ) {
         if self.applied.members.contains(&from) {
             self.meter.hear(self.clock.read(env.now), from.name(), probe);
-            env.tell_node(Party::Node(self.id), from, ToNode::Echo(probe));
+            self.hearsay.notes.hear_ping(from.name(), asked);
+            let floor = self.grantor.basis().map(|it| (it.origin, it.floor));
+            let answer = PeerAnswer { asked, started: self.hearsay.started, floor };
+            env.tell_node(Party::Node(self.id), from, ToNode::Echo(self.id, probe, answer));
         }
     }
 
     fn probe(&mut self, env: &mut Env) {
-        let probe = self.meter.probe(self.clock.read(env.now));
+        let now = self.clock.read(env.now);
+        let probe = self.meter.probe(now);
 
         for &peer in self.applied.members.iter().filter(|&&peer| peer != self.id) {
-            env.tell_node(Party::Node(self.id), peer, ToNode::Probe(self.id, probe));
+            env.tell_node(Party::Node(self.id), peer, ToNode::Probe(self.id, probe, now));
         }
         let due = self.clock.reaches(self.meter.next_probe());
         self.set_timer(env, due - env.now, NodeTimer::Probe);

@@ -1,17 +1,18 @@
 //! A storm on virtual machines, whose clocks stand still while they are paused.
 //!
-//! Only servers, and relays apart from the nodes, are put back to snapshots here. A node that may have been reverted restarts before
-//! it says anything, and the ordinary crash of a node already starts it from any old disk.
+//! Servers and relays that are put back to a snapshot run on. A node then only answers datagrams until
+//! it restarts, since its links break, and the ordinary crash of a node already starts it from any old disk.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use inforce_protocol::{ClockTrust, HOST_SKEW};
+use inforce_protocol::{ClockTrust, HOST_SKEW, MAX_LEASE};
 use strum::VariantArray;
 
 use super::World;
 use super::storm::BOTH_LANES;
 use crate::clock::ms;
+use crate::event::{Event, ToNode};
 use crate::judge::Verdict;
 use crate::network::{Cut, Lane};
 use crate::party::{NodeId, Party, RelayAt, ServerId, StationId};
@@ -42,6 +43,8 @@ enum Interruption {
     FreezeRelay,
     /// A relay goes back by a moment, in which it has granted and reported, and its caches hear no more of the log.
     RevertRelay,
+    /// A node forgets its vouch just as a server resumes that has missed the write, while another node lags.
+    RevertNode,
 }
 
 impl<M: Model> World<M> {
@@ -139,6 +142,7 @@ impl<M: Model> World<M> {
                 }
             }
             Interruption::RevertRelay => self.revert_relay()?,
+            Interruption::RevertNode => self.revert_node(node, guest)?,
         }
         Ok(())
     }
@@ -172,6 +176,42 @@ impl<M: Model> World<M> {
         self.cut(from, to, &[Lane::Feed], cut);
         self.write();
         Ok(())
+    }
+
+    /// Q6b: it is reverted only if each other node has heard from it since, as a link would need too.
+    fn revert_node(&mut self, node: NodeId, guest: ServerId) -> Verdict {
+        let lagging = self.env.any_member();
+        let thaws = self.env.now + MAX_LEASE + ms(1_000);
+        let ends = thaws + ms(300);
+        self.servers[guest.0].host.freeze(self.env.now, thaws);
+        let image_age = self.env.dice.pick(&[ms(15), ms(50), ms(150), ms(500), ms(900)]);
+        self.run_for(thaws - image_age - self.env.now)?;
+        let Some(image) = self.nodes[node.0].image(self.env.now) else { return Ok(()) };
+        let readings = Vec::from_iter(self.nodes.iter().map(|it| it.reading(self.env.now)));
+        // It learns of the write from this node's vouch at most.
+        let is_frozen = image_age > ms(100) && self.env.dice.chance(0.7);
+        self.run_for(if is_frozen { image_age / 2 } else { Duration::ZERO })?;
+        self.nodes[lagging.0].stalled_until = ends;
+        for peer in NodeId::all().filter(|&it| is_frozen || it != node) {
+            let wire =
+                self.env.network.wire(Party::Node(peer), Party::Node(lagging), Lane::Control);
+            wire.cut(Cut::Holds, ends);
+        }
+        if is_frozen {
+            self.nodes[lagging.0].freeze(self.env.now, thaws);
+        }
+        self.hold_replies(guest, &[Lane::Feed], ends - self.env.now);
+        self.write();
+        self.run_for(thaws - Duration::from_nanos(1) - self.env.now)?;
+        let mut others =
+            self.nodes.iter().zip(readings).enumerate().filter(|(it, _)| *it != node.0);
+        if others.all(|(_, (it, then))| it.has_heard_since(&self.nodes[node.0], then)) {
+            self.env.tally.count(Count::NodesReverted);
+            self.env.note(format_args!("    {node} is put back to its image"));
+            self.nodes[node.0].revert(&mut self.env, image);
+            self.env.after(ends - self.env.now, Event::Node(node, ToNode::Start));
+        }
+        self.run_for(ends - self.env.now)
     }
 
     /// The nodes lag for longer than a guest distrusts its host's clock after a revert.

@@ -1,8 +1,8 @@
 //! Which replies make a proof, and who is asked first.
 
 use super::*;
-use crate::Mark;
-use crate::proof::Reading;
+use crate::proof::{NodeTag, Reading, Tie, Ties};
+use crate::{Mark, Moment};
 
 const NOW_MS: u64 = 5_000;
 
@@ -11,7 +11,12 @@ const VOTE: Statement = Statement {
     floor: Mark { position: Position(20), hash: 2 },
     unix_ms: NOW_MS,
     weight: Weight::Vote,
+    ties: Ties { own: NodeTag(1), list: [TIE; 4] },
 };
+
+/// Every vote has the same tag, so this ties it to any other.
+const TIE: Tie =
+    Tie { peer: NodeTag(1), pinged: Moment(7), answered: Moment(7), vouched: Position(20) };
 
 /// Three voters and a relay, whose tickets are 0 to 3.
 fn contacts() -> Contacts {
@@ -62,12 +67,23 @@ fn a_floor_counts_only_if_the_state_contains_it() {
 }
 
 #[test]
-fn a_node_that_may_not_know_of_a_revert_takes_one_vote_more() {
-    let stopped = Statement { unix_ms: NOW_MS - SAME_TIME_MS - 1, ..VOTE };
-    for other in [Statement { weight: Weight::Doubted, ..VOTE }, stopped] {
-        assert!(!is_proof_with(other), "{other:?}");
-        assert!(is_proof(&contacts(), [Some(VOTE), Some(other), Some(other), None]));
+fn two_nodes_of_which_one_may_have_been_reverted_take_one_vote_more() {
+    let tied = |tie| Statement { ties: Ties { list: [tie; 4], ..VOTE.ties }, ..VOTE };
+    let reverted = Tie { pinged: Moment(6), ..TIE };
+    let knows_of_a_ping = Tie { answered: Moment(8), ..TIE };
+    let knows_of_a_vouch = Tie { vouched: Position(21), ..TIE };
+    let knows_another_run = Tie { peer: NodeTag(3), ..TIE };
+    for tie in [reverted, knows_of_a_ping, knows_of_a_vouch, knows_another_run, Tie::default()] {
+        let other = Some(tied(tie));
+        assert!(!is_proof_with(tied(tie)), "{tie:?}");
+        assert!(!is_proof(&contacts(), [other, Some(VOTE), None, None]), "{tie:?}");
+        assert!(is_proof(&contacts(), [Some(VOTE), other, other, None]));
+        let four = Contacts { voters: 4, ..contacts() };
+        assert!(is_proof(&four, [other, other, other, None]), "it shares two with any majority");
+        let five = Contacts { voters: 5, ..contacts() };
+        assert!(!is_proof(&five, [Some(VOTE), Some(VOTE), other, None]), "{tie:?}");
     }
+    assert!(is_proof_with(tied(Tie { pinged: Moment(8), ..TIE })), "an answer is on its way");
 }
 
 #[test]
