@@ -1,7 +1,7 @@
 //! Has the log note whether an agent may have sessions open (L8).
 
 use inforce_link::Certificate;
-use inforce_protocol::{HoldsStatement, Position, Recorded, Stint, Version};
+use inforce_protocol::{HoldsStatement, Position, Recorded, Version};
 use inforce_state::command::Command;
 
 use crate::write::{Writer, refuse_if_retired, wait_until_in_force};
@@ -37,13 +37,6 @@ async fn note(
             true => Err("this server may not have holds".into()),
             false => Ok(Position::ZERO),
         };
-    }
-    if stint == Stint::default() {
-        if !record.has_holders() {
-            log.propose(Command::Holds { server, agent, stint }.encode()).await?;
-            tracing::info!(%server, "a server may have holds, which every later backup will know");
-        }
-        return Ok(Position::ZERO);
     }
     let position = match record.noted_at(server, agent, stint) {
         Some(position) => position,

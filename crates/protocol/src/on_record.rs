@@ -8,8 +8,8 @@
 //!
 //! A restore or a forced excuse may lose entries, so its record may lack an agent or keep one that has gone.
 //! The new history therefore begins with a stand-in for all of them. Running agents go on record anew, and
-//! the stand-in is missing until an operator, who alone can know of a silent server, strikes it off. A
-//! cluster in which no server has ever had leave to hold is spared that.
+//! the stand-in is missing until an operator, who alone can know of a silent server, strikes it off. No
+//! cluster is spared that, since its first server with holds may have come after the backup.
 
 use std::fmt;
 
@@ -81,7 +81,7 @@ pub struct HoldsStatement {
     pub origin: Origin,
     /// Itself, or the one that its server had before.
     pub agent: AgentId,
-    /// Whether that may have sessions. The default says only that its server has leave to hold.
+    /// Whether that may have sessions.
     pub stint: Stint,
 }
 

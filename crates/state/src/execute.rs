@@ -200,13 +200,18 @@ impl State {
 
     /// V1. A plan that was made by the old rules must not be carried out by the new ones, so its job
     /// begins again, as it does under a new leader.
-    fn raise_version(&mut self, version: Version) {
+    fn raise_version(&mut self, position: Position, version: Version) {
+        // L8: a backup from before there was a record has been restored, and the lost cluster may have had one.
+        let lacks_record = self.mode.held && self.edition() < Edition::Fourth;
         if Edition::at(version) > self.edition() {
             self.forget_jobs();
         }
         self.choose_first_ceiling(version);
         self.version = self.version.max(version);
         self.latest.edition = self.edition();
+        if lacks_record {
+            self.lose_track_of_agents(position);
+        }
     }
 
     /// Carries out a command of the nodes' own that has no reply, and changes no fact.
@@ -220,7 +225,7 @@ impl State {
             Command::Settle(change) => self.rosters.settle(change),
             Command::Replace(origins) => self.replace(origins),
             Command::Found(kind, replaces) => self.found(kind, replaces),
-            Command::Upgrade(version) => self.raise_version(version),
+            Command::Upgrade(version) => self.raise_version(position, version),
             Command::Stamp(in_force) => consequences.news.push(TrailInput::InForceStamp(in_force)),
             Command::Holds { server, agent, stint } => {
                 self.on_record.note(position, server, agent, stint)

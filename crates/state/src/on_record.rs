@@ -22,21 +22,12 @@ pub struct OnRecord {
     off: OrdMap<Key, (Stint, Position)>,
     /// The order in which those went off, oldest first.
     went_off: Vector<(Key, Position)>,
-    /// Whether any server has ever been known to have leave to hold.
-    has_holders: bool,
-    /// Entries may have been lost, and the stand-in goes on record as soon as a server has that leave.
-    owes_stand_in: bool,
 }
 
 impl OnRecord {
     /// Whether no agent is on it.
     pub fn is_empty(&self) -> bool {
         self.on.is_empty()
-    }
-
-    /// Whether any server has ever said that it has leave to hold.
-    pub fn has_holders(&self) -> bool {
-        self.has_holders
     }
 
     /// The agents that are, by their servers' names.
@@ -72,8 +63,6 @@ impl OnRecord {
 
     pub(crate) fn note(&mut self, at: Position, server: CacheName, agent: AgentId, stint: Stint) {
         let key = (server, agent);
-        self.has_holders = true;
-        self.add_stand_in(at);
         if agent == AgentId::STAND_IN || self.noted_at(server, agent, stint).is_some() {
             return;
         }
@@ -96,15 +85,8 @@ impl OnRecord {
     /// The entries that followed this record are lost, so nothing that it says can be relied on.
     pub(crate) fn lose_track(&mut self, at: Position) {
         self.on.clear();
-        self.owes_stand_in = true;
-        self.add_stand_in(at);
-    }
-
-    fn add_stand_in(&mut self, at: Position) {
-        if self.has_holders && std::mem::take(&mut self.owes_stand_in) {
-            let server = UNKNOWN_SERVERS.parse().expect("it is a valid name");
-            self.on.insert((server, AgentId::STAND_IN), (Stint::default().saying(true), at));
-        }
+        let server = UNKNOWN_SERVERS.parse().expect("it is a valid name");
+        self.on.insert((server, AgentId::STAND_IN), (Stint::default().saying(true), at));
     }
 
     /// An agent that is well after all goes on record again when it next says so.
@@ -158,14 +140,12 @@ mod tests {
     }
 
     #[test]
-    fn lost_entries_leave_a_stand_in_once_a_server_has_leave_to_hold() {
+    fn lost_entries_leave_a_stand_in_even_if_no_agent_was_ever_on_record() {
         let stand_in @ (unknown, _) = (UNKNOWN_SERVERS.parse().unwrap(), AgentId::STAND_IN);
         let mut used = after(&stints());
         used.lose_track(Position(4));
         let mut unused = OnRecord::default();
         unused.lose_track(Position(4));
-        assert!(unused.is_empty());
-        unused.note(Position(5), web(), AGENT, Stint::default());
         for mut record in [used, unused] {
             record.note(Position(6), unknown, AgentId::STAND_IN, Stint::LAST);
             assert_eq!(Vec::from_iter(record.agents()), [stand_in]);

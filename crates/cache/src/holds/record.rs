@@ -141,10 +141,7 @@ impl Clerk {
             self.in_file(std::fs::remove_file).await;
         }
         let mut is_in_file = false;
-        // One that has leave to hold says so in each history, so that a restore knows to miss it.
-        let may_hold = self.dialer.credentials().may_hold();
-        let is_due = |it: &Wish| it.stint != Stint::default() || may_hold && *it != Wish::default();
-        _ = wishes.wait_for(is_due).await;
+        _ = wishes.wait_for(|it| it.stint != Stint::default()).await;
         loop {
             let wish @ Wish { origin, stint } = *wishes.borrow_and_update();
             if stint.is_on_record() && !std::mem::replace(&mut is_in_file, true) {

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::{await_metric, await_standing, change, cluster, counts, hold, run, start_agent, write};
 use crate::backups::{CONFIRMED, restore};
-use crate::harness::{Cluster, eventually, logged, reply};
+use crate::harness::{Cluster, eventually, reply};
 
 /// Waits until every node lists just these `servers`.
 async fn await_missing(cluster: &Cluster, servers: &[&str]) {
@@ -178,7 +178,6 @@ async fn one_node_and_server() -> Cluster {
     })
     .await;
     run(&cluster, &["grant ana read ward/4"]).await;
-    logged(&cluster.nodes()[0], "a server may have holds").await;
     cluster
 }
 
@@ -204,6 +203,21 @@ async fn a_restore_verifies_no_removal_beside_a_silent_server_whose_session_bega
     let receipt = write(&cluster, 0, "fired", change("revoke", "ana")).await;
     assert_eq!((&receipt["holds"], &receipt["verdict"]), (&one_missing(), &json!("unverified")));
     assert!(cluster.inforce("status").run().await.succeeded().contains("has lost track"));
+    run(&cluster, &["strike-off unknown-servers", "revoke ana read ward/4"]).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_if_the_backup_is_from_before_any_server_could_hold() {
+    let cluster = Cluster::start_with(|it| {
+        it.nodes = 1;
+        it.servers = 0;
+    })
+    .await;
+    run(&cluster, &["grant ana read ward/4", "backup monday"]).await;
+    // From here on, the lost node may have had any server, with any session.
+    lose_and_restore(&cluster).await;
+    let receipt = write(&cluster, 0, "fired", change("revoke", "ana")).await;
+    assert_eq!((&receipt["holds"], &receipt["verdict"]), (&one_missing(), &json!("unverified")));
     run(&cluster, &["strike-off unknown-servers", "revoke ana read ward/4"]).await;
 }
 
