@@ -10,6 +10,13 @@ State: mended.
 Our first version also refused SQLAlchemy's own loads of a relationship to the same table, which use loader criteria and join a copy of the parents. Those statements are passed over.
 Turning the misplaced condition to the alias would have mended only the first of the two causes.
 
-Without `include_aliases`, a query that reads nothing but an alias never compiles the filter, so nothing of ours runs. That is what the option means, and the manual says to set it.
+Without `include_aliases`, a query that reads nothing but an alias never compiles the filter, so nothing of ours ran, and we first left that to the manual. Trying other instances showed two more: SQLAlchemy ignores the options of an inner `select`, as in the usual `count` of a subquery, and those of a statement that reads the table without its class.
+The SDK now wraps the four methods with which SQLAlchemy compiles a whole statement. If that statement's own options have a filter, it must be among those that SQLAlchemy heeds, or the statement must not read its table. And setting `include_aliases` on trial must filter nothing more.
 
-**Test.** `test_sqlalchemys_loader_criteria_filter_each_side_of_a_self_join_or_raise` in `sdks/conformance/test_python_sql.py`.
+| other way | why it lost |
+| --- | --- |
+| The event `before_execute`. | It is public, but runs for every execution of every query, and would have to walk each for inner options. |
+| `@compiles(Select)`. | An application's own handler replaces ours in silence, and the dispatcher changes how result columns are mapped. |
+| Setting `include_aliases` for the user. | It would also filter an alias that a `via` column reads, and hide rows. |
+
+**Test.** `test_sqlalchemys_loader_criteria_filter_each_side_of_a_self_join_or_raise` and `test_sqlalchemys_loader_criteria_that_it_would_leave_out_raise` in `sdks/conformance/test_python_sql.py`.

@@ -982,3 +982,34 @@ def test_sqlalchemys_loader_criteria_filter_each_side_of_a_self_join_or_raise(
                 ids(engines["sqlite"], query.options(criteria))
         mended = query.where(plan.sqlalchemy(id=following.id))
         assert ids(engines["sqlite"], mended.options(criteria)) == [2], query
+
+
+def test_sqlalchemys_loader_criteria_that_it_would_leave_out_raise(engines):
+    store = store_of(["ward"], [("user:a", "reads", f"chart:{it}") for it in (1, 2)])
+    plan = store.plan("user:a", "reads", "chart")
+    visible = plan.sqlalchemy(id=Chart.id)
+    narrow = orm.with_loader_criteria(Chart, visible)
+    wide = orm.with_loader_criteria(Chart, visible, include_aliases=True)
+    alias = orm.aliased(Chart)
+    shown = sa.select(alias.id)
+    inner = sa.select(Chart.id).options(wide)
+    for query in [shown, sa.select(shown.subquery().c.id), sa.union(shown, sa.select(Chart.id))]:
+        with pytest.raises(inforce.BadArgument, match="include_aliases"):
+            ids(engines["sqlite"], query.options(narrow))
+        assert ids(engines["sqlite"], query.options(wide)) == [1, 2], query
+    own = shown.where(plan.sqlalchemy(id=alias.id))
+    assert ids(engines["sqlite"], own.options(narrow)) == [1, 2]
+    for query in [
+        sa.select(inner.subquery().c.id),
+        sa.select(inner.cte().c.id),
+        sa.union(inner, inner),
+        sa.select(Chart.__table__.c.id).options(wide),
+    ]:
+        with pytest.raises(inforce.BadArgument, match="outermost"):
+            ids(engines["sqlite"], query)
+    assert ids(engines["sqlite"], sa.select(inner.subquery().c.id).options(wide)) == [1, 2]
+    with orm.Session(engines["sqlite"]) as session:
+        assert session.query(Chart).options(narrow).count() == 2
+        assert session.scalar(sa.select(sa.literal(7)).options(narrow)) == 7
+        for write in [sa.update(Chart).values(id=Chart.id), sa.delete(Chart)]:
+            assert session.execute(write.options(narrow)).rowcount == 2

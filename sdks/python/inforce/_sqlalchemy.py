@@ -14,7 +14,10 @@ from sqlalchemy.sql.functions import FunctionElement
 from inforce._conversions import converts
 from inforce._errors import BadArgument
 from inforce._plan import IdType, Plan, Sql
+from inforce._sqlalchemy_criteria import guard_statements
 from inforce._sqlalchemy_row import Named, OneRow, Via
+
+guard_statements()
 
 DIALECTS: dict[str, Dialect] = {
     it: sa.make_url(f"{it}://").get_dialect()() for it in ("sqlite", "postgresql")

@@ -71,12 +71,15 @@ def _compile(row: OneRow, compiler: SQLCompiler, **options: Any) -> str:
                 for it in read:
                     statement.check(name.name, it.table, isinstance(column, Via))
                     statement.vias |= _names([it]) if isinstance(column, Via) else set()
-            if "for_loader_criteria" in row._annotations and not _loads_relationship(compiler):
+            if "for_loader_criteria" in row._annotations and not loads_relationship(compiler):
                 statement.check_aliases()
+            # Only a trial of the loader criteria has that.
+            filtered: set[str] = getattr(compiler, "inforce_filtered", set())
+            filtered.update(statement.home, statement.vias)
     return "1 = 1"
 
 
-def _loads_relationship(compiler: Any) -> bool:
+def loads_relationship(compiler: Any) -> bool:
     """Such a statement is SQLAlchemy's own, and joins a copy of the parents that it has already."""
     return len(getattr(compiler.stack[0].get("compile_state"), "current_path", ())) > 0
 
