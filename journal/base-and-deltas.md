@@ -95,5 +95,5 @@ No check lacked a lease, and a node wrote 3.2 MB/s against 8.3. But the killed l
 ## Limits
 
 - A backup holds the base and its deltas, so it can be half as large again as the state, and has facts that were removed since the base.
-- Layers are verified at each start, backup and transfer, and [before a snapshot builds on them](bugs/bad_base_goes_unnoticed.md) if 100 times as long has passed as that last took. So damage to a large state can go unnoticed for some snapshots, and an idle node does not look.
+- Layers are verified at each start, backup and transfer, and [before a snapshot builds on them](bugs/bad_base_goes_unnoticed.md) if 100 times as long has passed as that last took. So damage to a large state can go unnoticed for some snapshots. Only a lone node also looks while it is idle, and before it stops.
 - Stores and their models are among the parts that are encoded whole. With gigabytes of models a snapshot would take seconds of CPU time, as it did before.

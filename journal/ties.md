@@ -48,4 +48,4 @@ The first version named a peer, and not its run. A ping is a time since boot. So
 | the simulation's `RevertNode`, with the real rule | A node answers from its image while a paused server resumes. SIMFIG |
 | the cluster's `a_reverted_node_and_one_that_was_paused_after_its_snapshot_make_no_proof` | Real nodes state ties that agree, and an earlier reply of one is no proof beside a later one of the other. |
 
-No real guest was reverted against the rule itself. The guests' test of a reverted node keeps its server's datagrams out of that scene.
+No real guest was reverted against the rule itself. The guests' harness forwards no datagrams to a node inside one.

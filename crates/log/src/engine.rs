@@ -7,7 +7,7 @@ mod compaction;
 pub(crate) mod failover;
 pub(crate) mod needs;
 mod network;
-mod scrub;
+pub(crate) mod scrub;
 mod storage;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -91,8 +91,17 @@ pub(crate) async fn start(
 
 /// Runs compaction, leader tracking and failover until Raft stops.
 pub(crate) async fn supervise(run: &Run, raft: &Raft, disk: &Disk) -> Stopped {
-    let Err(fatal) = tokio::try_join!(maintain(run, raft, disk), failover::watch(run, raft));
+    let scrub = run.backlog.scrub.keep_watch(disk, &run.backlog, || is_alone(raft));
+    let scrub = async { Ok(scrub.await) };
+    let Err(fatal) = tokio::try_join!(maintain(run, raft, disk), failover::watch(run, raft), scrub);
     failed(fatal)
+}
+
+/// Whether this node is the only voter.
+pub(crate) fn is_alone(raft: &Raft) -> bool {
+    let metrics = raft.metrics();
+    let metrics = metrics.borrow_watched();
+    metrics.membership_config.voter_ids().eq([metrics.id])
 }
 
 async fn maintain(run: &Run, raft: &Raft, disk: &Disk) -> Result<Infallible, Fatal<Types>> {

@@ -243,6 +243,7 @@ async fn serve(args: Args, spans: Option<Spans>) -> Result<Ending> {
             _ = timeout(HAND_OVER_TIMEOUT, node.log().hand_over_leadership(node.name())).await;
         }
     };
+    node.log().secure_snapshot().await;
     tokio::join!(node.leave(), hand_over);
     _ = timeout(STOP_TIMEOUT, node.log().stop()).await;
     Ok(Ending::Stopped)

@@ -7,7 +7,10 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use inforce_files::AtomicFile;
+use rustix::fs::{Advice, fadvise};
 use xxhash_rust::xxh3::Xxh3;
+
+use super::damaged;
 
 pub(super) const BUFFER_BYTES: usize = 256 << 10;
 
@@ -21,6 +24,11 @@ pub(super) struct Span<'a> {
 }
 
 impl Span<'_> {
+    /// Has the next read of a synced file come from the device, where the kernel allows that.
+    pub(super) fn uncache(&self) {
+        _ = fadvise(self.file, 0, None, Advice::DontNeed);
+    }
+
     pub(super) fn checksum(mut self) -> io::Result<u128> {
         let mut hash = Xxh3::new();
         let mut buffer = vec![0; BUFFER_BYTES];
@@ -60,10 +68,17 @@ impl BlobWriter {
         self.hash.digest128()
     }
 
-    /// Syncs the draft, and returns it with a handle to read it by.
+    /// Syncs the draft, and returns it with a handle to read it by. D12: it is read back first, since
+    /// publishing it drops the files and the entries that it was made from.
     pub(super) fn finish(self) -> io::Result<(File, AtomicFile)> {
         self.file.sync()?;
-        Ok((self.file.file().try_clone()?, self.file))
+        let file = self.file.file().try_clone()?;
+        let written = Span { file: &file, range: 0..self.length };
+        written.uncache();
+        if written.checksum()? != self.checksum() {
+            return Err(damaged("the disk gives back other bytes than were just written to it"));
+        }
+        Ok((file, self.file))
     }
 }
 

@@ -9,6 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
+use super::scrub::Scrub;
+
 /// So much of each batch is a cold start, which a replay does not have.
 const COLD_START: Duration = Duration::from_micros(500);
 
@@ -17,27 +19,31 @@ const MOST_WORK: Duration = Duration::from_secs(1);
 
 /// The work since the last snapshot. Clones share it.
 #[derive(Clone, Default)]
-pub(crate) struct Backlog(Arc<Mutex<Duration>>);
+pub(crate) struct Backlog {
+    work: Arc<Mutex<Duration>>,
+    /// The other reason for a snapshot.
+    pub(super) scrub: Arc<Scrub>,
+}
 
 impl Backlog {
     pub(super) fn time_batch<T>(&self, apply: impl FnOnce() -> T) -> T {
         let before = clock_gettime(ClockId::ThreadCPUTime);
         let result = apply();
         let took = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime) - before);
-        *self.0.lock() += took.unwrap_or_default().saturating_sub(COLD_START);
+        *self.work.lock() += took.unwrap_or_default().saturating_sub(COLD_START);
         result
     }
 
     pub(super) fn ask_for_snapshot(&self) {
-        *self.0.lock() = MOST_WORK;
+        *self.work.lock() = MOST_WORK;
     }
 
     pub(super) fn calls_for_snapshot(&self) -> bool {
-        *self.0.lock() >= MOST_WORK
+        *self.work.lock() >= MOST_WORK
     }
 
     /// A snapshot covers all that has been applied.
     pub(super) fn clear(&self) {
-        *self.0.lock() = Duration::ZERO;
+        *self.work.lock() = Duration::ZERO;
     }
 }

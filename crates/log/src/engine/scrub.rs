@@ -4,19 +4,37 @@
 //! thread that writes a snapshot therefore verifies the last one first, and after damage the next is
 //! written from memory. It does not call the snapshot lost, as a backup or a transfer does: that stops
 //! the node if the bad file is one that memory cannot replace, and which may yet be dropped in time.
+//!
+//! A lone node has no peer to copy from. So it also reads its snapshot off the device while it takes no
+//! new one, and once more before it stops. Other nodes spare their disks that.
 
+use std::convert::Infallible;
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
-use crate::disk::Disk;
+use super::backlog::Backlog;
+use crate::disk::{Disk, off_thread};
 
 /// A verification is followed by a rest this many times as long, so it takes 1% of a core at most.
 const REST_PER_WORK: u32 = 100;
 
+/// A lone node rests at least this long.
+const LEAST_REST: Duration = Duration::from_secs(10);
+
+/// A stop waits so long for a disk that may hang, and for as long as a slow one takes for the snapshot.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+const SLOWEST_BYTES_A_SECOND: u64 = 10 << 20;
+
+/// Time enough for any snapshot that is small.
+const CURE_PATIENCE: Duration = Duration::from_secs(60);
+const CURE_POLL: Duration = Duration::from_millis(20);
+
 #[derive(Default)]
-pub(super) struct Scrub {
+pub(crate) struct Scrub {
     rests_until: Mutex<Option<Instant>>,
     is_damaged: AtomicBool,
 }
@@ -30,14 +48,60 @@ impl Scrub {
         }
         let verified = disk.snapshot().and_then(|it| it.map_or(Ok(()), |it| it.verify()));
         *self.rests_until.lock() = Some(Instant::now() + began.elapsed() * REST_PER_WORK);
+        self.note(verified)
+    }
+
+    fn note(&self, verified: io::Result<()>) -> bool {
         let Err(error) = verified else { return false };
         tracing::error!(%error, "this node's snapshot is unusable: taking a new one");
         self.is_damaged.store(true, Ordering::SeqCst);
         true
     }
 
+    /// Runs for as long as the node does, and looks whenever that `is_alone`.
+    pub(super) async fn keep_watch(
+        &self,
+        disk: &Disk,
+        backlog: &Backlog,
+        is_alone: impl Fn() -> bool,
+    ) -> Infallible {
+        let mut rest = LEAST_REST;
+        loop {
+            sleep(rest).await;
+            let began = Instant::now();
+            if is_alone() && self.note(verify_on_device(disk).await) {
+                backlog.ask_for_snapshot();
+            }
+            rest = LEAST_REST.max(began.elapsed() * REST_PER_WORK);
+        }
+    }
+
     /// Whether damage was found since the last call.
     pub(super) fn take_damage(&self) -> bool {
         self.is_damaged.swap(false, Ordering::SeqCst)
     }
+}
+
+async fn verify_on_device(disk: &Disk) -> io::Result<()> {
+    let disk = disk.clone();
+    off_thread(move || {
+        let Some(snapshot) = disk.snapshot()? else { return Ok(()) };
+        snapshot.uncache();
+        snapshot.verify()
+    })
+    .await
+}
+
+/// Returns once the disk has a snapshot that was sound just now, or it has taken too long.
+pub(crate) async fn before_stopping(disk: &Disk) {
+    let slowly = Duration::from_secs(disk.snapshot_size() / SLOWEST_BYTES_A_SECOND);
+    if let Ok(Err(error)) = timeout(LEAST_PATIENCE + slowly, verify_on_device(disk)).await {
+        disk.lose_snapshot(&error);
+    }
+    let cured = async {
+        while disk.is_snapshot_lost() {
+            sleep(CURE_POLL).await;
+        }
+    };
+    _ = timeout(CURE_PATIENCE + slowly, cured).await;
 }

@@ -185,3 +185,35 @@ async fn a_base_that_goes_bad_is_replaced_although_nobody_asks_for_the_snapshot(
 async fn finding_a_bad_file_that_memory_cannot_replace_does_not_stop_the_node() {
     after_damage(1).await.unwrap_err();
 }
+
+#[tokio::test]
+async fn a_base_that_is_not_read_back_as_it_was_written_replaces_nothing() {
+    let (_dir, disk, _) = Stateless.build().await.unwrap();
+    let save = |index, is_spoilt: bool| {
+        let attachments = Box::new(move |dir: &std::path::Path| {
+            let fill = |to: &mut dyn io::Write| {
+                to.write_all(b"good").and_then(|()| to.flush())?;
+                let files = std::fs::read_dir(dir)?.map(|it| it.unwrap().path());
+                let mut drafts = files.filter(|it| std::fs::read(it).is_ok_and(|it| it == b"good"));
+                drafts
+                    .try_for_each(|it| std::fs::write(it, if is_spoilt { "evil" } else { "good" }))
+            };
+            let old = |to: &mut dyn io::Write| to.write_all(b"old");
+            Ok(vec![if index == 4 {
+                Attachment::create(dir, old)
+            } else {
+                Attachment::create(dir, fill)
+            }?])
+        });
+        let header = Header { last: Some(log_id(1, index)), ..Header::default() };
+        let snapshot =
+            disk.draft()?.save(header, Saving { attachments, ..Saving::of(|_| Ok(())) })?;
+        disk.publish_taken(&snapshot, false)
+    };
+    let sound = || disk.verified_snapshot().unwrap().unwrap().header.last.unwrap().index;
+    save(4, false).unwrap();
+    save(9, true).unwrap_err();
+    assert_eq!(sound(), 4);
+    save(9, false).unwrap();
+    assert_eq!(sound(), 9);
+}

@@ -168,3 +168,49 @@ async fn a_base_that_goes_bad_under_a_running_node_spoils_no_backup_and_no_resta
     restore(&cluster, 0..1, &format!("wednesday {CONFIRMED}")).run().await.succeeded();
     acknowledged.check(&cluster).await;
 }
+
+/// Spoils the base of a lone node that has no other snapshot due.
+async fn idle_node_with_a_bad_base() -> (Cluster, Acknowledged) {
+    let cluster = start(1).await;
+    let node = &cluster.nodes()[0];
+    let mut acknowledged = Acknowledged::default();
+    acknowledged.write_many(&cluster, 12).await;
+    node.stop().await;
+    node.edit_argv(|it| it.retain(|arg| !arg.starts_with("--snapshot-every")));
+    node.start().unwrap();
+    acknowledged.write_many(&cluster, 1).await;
+    let base = attachments(node).pop().unwrap();
+    flip_a_bit(&File::options().read(true).write(true).open(base).unwrap());
+    (cluster, acknowledged)
+}
+
+async fn starts_from_its_own_disk(cluster: &Cluster, mut acknowledged: Acknowledged) {
+    let node = &cluster.nodes()[0];
+    node.start().unwrap();
+    eventually("it takes a write", async || {
+        assert!(
+            !fs::read_to_string(node.log()).unwrap().contains("set aside"),
+            "it needs a restore"
+        );
+        acknowledged.write(cluster).await
+    })
+    .await;
+    acknowledged.check(cluster).await;
+}
+
+#[tokio::test]
+async fn a_lone_node_replaces_a_bad_base_before_it_stops() {
+    let (cluster, acknowledged) = idle_node_with_a_bad_base().await;
+    cluster.nodes()[0].stop().await;
+    starts_from_its_own_disk(&cluster, acknowledged).await;
+}
+
+#[tokio::test]
+async fn a_lone_node_that_is_idle_replaces_a_bad_base_and_can_then_be_killed() {
+    let (cluster, acknowledged) = idle_node_with_a_bad_base().await;
+    let node = &cluster.nodes()[0];
+    let base = attachments(node).pop().unwrap();
+    eventually("it is replaced", async || !base.exists()).await;
+    node.kill();
+    starts_from_its_own_disk(&cluster, acknowledged).await;
+}
