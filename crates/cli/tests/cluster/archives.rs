@@ -133,12 +133,9 @@ async fn the_restore_in_the_runbook_prints_what_it_shows_and_lets_nobody_back_in
 
     let runbook = include_str!("../../../../docs/runbook.md");
     let section = runbook.split("\n## ").find(|it| it.starts_with("A restore\n")).unwrap();
-    // These servers may have holds, so the suspension warns as the last step says.
-    let warned = "1 person\nwarning: sessions may still be open on 1 missing server…\n";
-    let section = section.replacen("1 person\n", warned, 1);
     let restoring = async {
         cluster.lose_every_disk();
-        Transcript::of(&section).replay(&mut cluster.shell()).await;
+        Transcript::of(section).replay(&mut cluster.shell()).await;
     };
     cluster.never_allows(&[reader("ana"), reader("bo")], restoring).await;
     assert_eq!(cluster.worker(0).check_waiting(&reader("cy")).await, Allow);
