@@ -595,6 +595,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [Neighbours and new nodes of another history](changed-tests/other-histories.md)
 - [Versions, and the nodes' time](changed-tests/versions-and-time.md)
 - [Changed tests: proved verdicts](changed-tests/proofs.md)
+- [Ties, and the stand-in after every restore](changed-tests/reverts-and-restores.md)
 - [The new leases, proofs and storage: a second reading](changed-tests/new-loop-and-storage.md)
 - [A receipt's timing](changed-tests/timing.md)
 

@@ -47,6 +47,7 @@ async fn a_restore_replaces_a_history_of_0_1_0_whose_nodes_then_retire() {
     let ana = Grant::new("ana-1", "read", "chart/1").unwrap();
     let mut worker = cluster.worker(0);
     assert_eq!(worker.check_waiting(&ana).await, Allow);
+    crate::backups::strike_off_unknown_servers(&cluster, &cluster.nodes()[0].url).await;
     cluster.inforce("suspend ana-1").run().await.succeeded();
 
     for node in cluster.nodes() {

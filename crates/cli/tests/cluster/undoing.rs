@@ -140,6 +140,7 @@ async fn a_second_undo_within_a_hold_keeps_its_lockouts_and_the_providers_users(
         let flags = format!("--replay --until {chosen} --left-out later.jsonl");
         cluster.restore_from(cluster.backups().len() - 1, &flags).await.succeeded();
         cluster.wait_for_node(0).await.unwrap();
+        strike_off_unknown_servers(&cluster, &cluster.nodes()[0].url).await;
     };
     let apply = async || {
         let applied = cluster.inforce("apply later.jsonl --allow-unknown --lift-lockout").run();

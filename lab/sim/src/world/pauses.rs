@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use inforce_protocol::{ClockTrust, HOST_SKEW, MAX_LEASE};
+use inforce_protocol::{ClockTrust, HOST_SKEW};
 use strum::VariantArray;
 
 use super::World;
@@ -181,27 +181,32 @@ impl<M: Model> World<M> {
     /// Q6b: it is reverted only if each other node has heard from it since, as a link would need too.
     fn revert_node(&mut self, node: NodeId, guest: ServerId) -> Verdict {
         let lagging = self.env.any_member();
-        let thaws = self.env.now + MAX_LEASE + ms(1_000);
-        let ends = thaws + ms(300);
-        self.servers[guest.0].host.freeze(self.env.now, thaws);
-        let image_age = self.env.dice.pick(&[ms(15), ms(50), ms(150), ms(500), ms(900)]);
-        self.run_for(thaws - image_age - self.env.now)?;
         let Some(image) = self.nodes[node.0].image(self.env.now) else { return Ok(()) };
         let readings = Vec::from_iter(self.nodes.iter().map(|it| it.reading(self.env.now)));
-        // It learns of the write from this node's vouch at most.
-        let is_frozen = image_age > ms(100) && self.env.dice.chance(0.7);
-        self.run_for(if is_frozen { image_age / 2 } else { Duration::ZERO })?;
-        self.nodes[lagging.0].stalled_until = ends;
-        for peer in NodeId::all().filter(|&it| is_frozen || it != node) {
-            let wire =
-                self.env.network.wire(Party::Node(peer), Party::Node(lagging), Lane::Control);
-            wire.cut(Cut::Holds, ends);
-        }
-        if is_frozen {
-            self.nodes[lagging.0].freeze(self.env.now, thaws);
-        }
+        let thaws = self.env.now + ms(1_000);
+        let ends = thaws + ms(300);
+        self.servers[guest.0].host.freeze(self.env.now, thaws);
         self.hold_replies(guest, &[Lane::Feed], ends - self.env.now);
-        self.write();
+        self.nodes[lagging.0].stalled_until = ends;
+        let hold = |world: &mut Self, from: NodeId, to: NodeId| {
+            let wire = world.env.network.wire(Party::Node(from), Party::Node(to), Lane::Control);
+            wire.cut(Cut::Holds, ends);
+        };
+        NodeId::all().filter(|&it| it != node).for_each(|peer| hold(self, peer, lagging));
+        // Before it is paused, it hears only this node's vouch, or only its answers to pings.
+        let hears_vouch = self.env.dice.chance(0.5);
+        if hears_vouch {
+            hold(self, lagging, node);
+            self.write();
+        }
+        let span = self.env.dice.up_to(ms(200));
+        self.run_for(span)?;
+        hold(self, node, lagging);
+        self.nodes[lagging.0].freeze(self.env.now, thaws);
+        match hears_vouch {
+            true => self.nodes[node.0].freeze(self.env.now, thaws),
+            false => self.write(),
+        }
         self.run_for(thaws - Duration::from_nanos(1) - self.env.now)?;
         let mut others =
             self.nodes.iter().zip(readings).enumerate().filter(|(it, _)| *it != node.0);

@@ -6,6 +6,7 @@ use inforce_api::Timestamp;
 use reqwest::Method;
 use serde_json::json;
 
+use crate::backups::strike_off_unknown_servers;
 use crate::harness::{Cluster, reader};
 
 #[tokio::test]
@@ -32,6 +33,7 @@ async fn no_release_passes_until_left_out_dismissals_and_lockouts_are_repeated()
 
     cluster.restore_from(0, &format!("--replay --until {chosen}")).await.succeeded();
     cluster.wait_for_node(0).await.unwrap();
+    strike_off_unknown_servers(&cluster, &cluster.nodes()[0].url).await;
     for (repeat, doubt) in owed {
         cluster.inforce("release").run().await.ended(1, doubt);
         cluster.run_all(&[repeat]).await;
@@ -48,6 +50,7 @@ async fn no_release_passes_a_revocation_that_a_lost_rename_has_misdirected() {
     cluster.run_all(&["join bo staff", "backup monday.backup"]).await;
     cluster.restore_from(0, "").await.succeeded();
     cluster.wait_for_node(0).await.unwrap();
+    strike_off_unknown_servers(&cluster, &cluster.nodes()[0].url).await;
 
     // These reach somebody, if only the first time.
     let leave = serde_json::from_value(json!({"op": "leave", "subject": "bo", "group": "staff"}));
@@ -74,6 +77,7 @@ async fn no_release_passes_a_revocation_that_may_have_hit_another_holder_of_the_
     cluster.provide_at(&bo, json!({"userName": "ana"})).await;
     cluster.restore_from(0, "").await.succeeded();
     cluster.wait_for_node(0).await.unwrap();
+    strike_off_unknown_servers(&cluster, &cluster.nodes()[0].url).await;
 
     // Cy is not the provider's, and a suspension stays with its name.
     cluster.run_all(&["revoke ana read ward/4", "revoke cy read ward/4", "suspend bo"]).await;
