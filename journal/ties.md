@@ -45,7 +45,7 @@ The first version named a peer, and not its run. A ping is a time since boot. So
 | test | what it shows |
 | --- | --- |
 | the model, in 14,832 states of 3 nodes and 682,032 of 5 | No stale proof if any counted node has had a vouch or an answer since the snapshot. Each of 3 mistakes gives one. |
-| the simulation's `RevertNode`, with the real rule | A node answers from its image while a paused server resumes. SIMFIG |
+| the simulation's `RevertNode`, with the real rule | A node answers from its image while a paused server resumes. Without the pings, seed 23 is stale. Our first scene needed 1,036 seeds, since it paused the server so early that the floors were beyond its cache anyway. It has not caught a rule without the vouch, which only the model and a unit test do. |
 | the cluster's `a_reverted_node_and_one_that_was_paused_after_its_snapshot_make_no_proof` | Real nodes state ties that agree, and an earlier reply of one is no proof beside a later one of the other. |
 
 No real guest was reverted against the rule itself. The guests' harness forwards no datagrams to a node inside one.
