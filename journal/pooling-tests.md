@@ -120,11 +120,15 @@ The 5 SDK libraries each ask for other features, so each compiles the ledger and
 | While a stage of `verify` waited for its 7 cores, up to 6 stood idle, since no light test might pass it. | Lighter tests fill the cores that a pool of such stages would leave over, and no more. So none can delay a heavy one. | 90 s |
 | The simulation ran 4,840 seeds to try 3,000. Its comparison of processes with threads took 920 twice, only because the command printed no counts for a batch that proved too little. | The command prints them first. The comparison takes 25 seeds, and the 3,000 go through the command. | 70 s |
 | Four stages of `verify` weighed more than twice what they use. | They weigh 6, or 4. | 50 s |
-| The benchmark's overload did not hang. It applies 5 million changes, which take about 200 s of CPU time, under `nice`, and it ran beside the simulation and the fuzzer. | It weighs 16 and not 8, and starts after those. | -30 s |
+| The benchmark's overload did not hang. It applies 5 million changes, under `nice`, and it ran beside the simulation and the fuzzer. | It weighs 24 and not 8, and runs after all other long tests. | -55 s |
 | [`verify-large` is held to deadlines for one core's work](bugs/slow_plans_delay_small_writes.md), which busy neighbours slow by 1.7 times. | It weighs 20, and runs last. | -35 s |
 | No stage had witnesses. | `verify-witnesses` | -15 s |
 
 That comes to about 37 minutes, so **the aim of 35 is probably missed**. A profile of the simulation is flat, with no function of ours over 2.2%. The largest gain that is left is to run more cluster tests at once, since they use about a third of a core each. We did not try it, because a failure would be rare, and there was no time to look for one.
+
+On 6 crowded cores that overload took 28 to 45 s and 170 to 220 s of CPU time, and [cheaper receipts](cheaper-receipts.md) made no difference that we could measure. Optimized builds took 33 s before the new loop and 29 s at `79a578e2`, in one run each, so the new loop is not the cause. Its last 11 s or more are grants that take the one stage in turn, which no number of cores shortens. With the test's four other scenarios, we expect about 45 s of its 60, so **the margin is still thin**.
+
+One run of `verify-upgrade`, on 6 cores that it shared with another run and with builds, failed: a request of 20,000 changes waited 3.30 s against 3.25. Its node's log gave 1.7 s of that to the receipt, and 1.1 s to the commit. It had passed in the three full runs before.
 
 The test of an undo failed 15 times in 80, with 10 copies on 6 cores. It had left its archiver running, whose backup of the restored cluster could be the audit trail's last entry. The product was right.
 

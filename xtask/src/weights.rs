@@ -5,7 +5,7 @@
 const FLOOD: &str = "harness/cluster bench::it_plays_scenarios";
 
 /// The start of a test's name as `target/logs/times.tsv` gives it, and its weight in cores.
-/// The first match counts, and tests start in this order.
+/// The longest match counts, and tests start in this order.
 ///
 /// A test that only computes weighs as much as it has threads. One with leases weighs about twice
 /// its CPU time divided by its wall time, since its load comes in bursts.
@@ -36,12 +36,12 @@ const LISTED: &[(&str, usize)] = &[
     ("cli/cluster roster::", 2),
     ("cli/cluster disks::histories::", 1),
     ("cli/cluster foundings::", 1),
-    (FLOOD, 16),
     ("harness/cluster ", 3),
     ("cli/cluster archives::", 1),
     ("cli/cluster undoing::", 1),
     ("cli/cluster ", 1),
     ("log/cluster ", 1),
+    (FLOOD, 24),
 ];
 
 /// The rank of all other tests, which are quick.
@@ -49,11 +49,24 @@ pub(crate) const UNLISTED: usize = usize::MAX;
 
 /// A test's rank and weight. Rank 0 is for the stages that run as one job, which are longer still.
 pub(crate) fn of(test: &str) -> (usize, usize) {
-    let place = LISTED.iter().position(|(start, _)| test.starts_with(start));
+    let matches = (0..LISTED.len()).filter(|&place| test.starts_with(LISTED[place].0));
+    let place = matches.max_by_key(|&place| LISTED[place].0.len());
     place.map_or((UNLISTED, 1), |place| (place + 1, LISTED[place].1))
 }
 
 /// What to put before a test's command, so that a flood of its threads delays no other test.
 pub(crate) fn priority(test: &str) -> &'static str {
     if test.starts_with(FLOOD) { "nice " } else { "" }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_match_counts_wherever_it_is_listed() {
+        assert_eq!(of(FLOOD), (LISTED.len(), 24));
+        assert_eq!(of("harness/cluster bench::any").1, 3);
+        assert_eq!(of("cli/cluster outside::proxies::any").1, 1);
+    }
 }
