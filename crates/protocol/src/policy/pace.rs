@@ -18,7 +18,7 @@ use super::length::{CROWDED_ROUND, Lengths, Recent, distance_of_cache, needed_by
 use super::pacer::{FEW_CACHES, LONGEST_ROUND, Pacer};
 use super::tuning::{HEARTBEAT, LATELY, LONGEST_WITH_TIME_HELD, REVIEW_EVERY};
 use super::{rank, weighted_median};
-use crate::{CacheName, Fleet, Health, Incarnation, MAX_CACHE_LEASE, Moment, Position};
+use crate::{CacheName, ClockTrust, Fleet, Health, Incarnation, MAX_CACHE_LEASE, Moment, Position};
 
 /// A server may keep writes waiting for one part in this many of the time. Beyond that it gets only the
 /// common lease, whatever its distance or its `--lease`.
@@ -86,6 +86,8 @@ pub(crate) struct Follower {
     pub(crate) renew_at: Moment,
     turn_at: Moment,
     is_spare: bool,
+    /// Whether its checks may need rounds (C10).
+    has_rounds: bool,
     /// Since when its turn has been due.
     pub(crate) ready_at: Moment,
     /// When it was last sent ranges, and that turn's place in the timetable. A new subscription has none.
@@ -287,6 +289,7 @@ impl Pace {
     pub(crate) fn offer(&mut self, now: Moment, follower: &mut Follower, wish: Wish) -> Offer {
         let fixed = wish.health.has_fixed_lease.then_some(wish.length.min(MAX_CACHE_LEASE));
         follower.is_spare = wish.health.is_spare;
+        follower.has_rounds = wish.health.clock != ClockTrust::Steady;
         follower.distance = distance_of_cache(wish.least);
         let server = self.servers.entry(follower.server).or_default();
         if !wish.health.is_spare {
@@ -324,7 +327,7 @@ impl Pace {
     /// pause, and keep a crowded machine full however long its rounds were. From twice the crowded round on,
     /// the next regular turn comes first.
     pub(crate) fn urgent_at(&self, follower: &Follower) -> Moment {
-        let round = self.round();
+        let round = if follower.has_rounds { self.round() } else { Duration::ZERO };
         follower.turn_at + (2 * round.saturating_sub(CROWDED_ROUND)).min(round * 5 / 4)
     }
 

@@ -30,7 +30,8 @@ fn under_load(world: &mut World) -> (u64, Duration, Duration) {
         for (cache, (number, began)) in rounds.iter_mut().enumerate() {
             longest = longest.max(world.now.since(*began));
             if world.caches[cache].confirmed >= *number {
-                (*number, *began) = (*number + 1, world.now);
+                *number += 1;
+                *began = world.now;
                 let round = Round { number: *number, nonce: *number };
                 world.tell_cache(cache, |replica, now| replica.begin_round(now, round, true));
             }

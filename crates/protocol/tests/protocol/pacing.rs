@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use inforce_protocol::{GRACE_PERIOD, Round};
+use inforce_protocol::cache::Settings;
+use inforce_protocol::{ClockTrust, GRACE_PERIOD, Round};
 
 use crate::world::{At, BURST, ONE, World, ms};
 
@@ -12,12 +13,16 @@ const fn micros(microseconds: u64) -> Duration {
 
 /// A relay that takes this `cost` over each message to 400 caches, and has settled.
 fn one_relay(cost: Duration) -> (World, usize) {
+    one_relay_for(Settings::default(), cost)
+}
+
+fn one_relay_for(settings: Settings, cost: Duration) -> (World, usize) {
     let mut world = World::new(3);
     let relay = world.add_site(1, ms(0))[0];
     // Its caches have no other relay to turn to.
     world.hold(|from, to, _| matches!((from, to), (At::Relay(0..3), At::Cache(_))));
     world.relays[relay].cost.0 = cost;
-    world.add_caches(400, &[relay]);
+    (0..400).for_each(|_| _ = world.add_cache(settings, &[relay]));
     world.run(ms(500));
     world.keep_writing(ms(2), ms(1_000));
     world.longest_lapse(0..400);
@@ -91,7 +96,8 @@ fn a_write_waits_for_a_frozen_cache_of_a_crowd_little_longer_than_that_could_ans
 
 #[test]
 fn checks_that_need_rounds_without_pause_do_not_keep_a_crowded_relay_full() {
-    let (mut world, relay) = one_relay(micros(18));
+    let settings = Settings { clock: ClockTrust::None, ..Settings::default() };
+    let (mut world, relay) = one_relay_for(settings, micros(18));
     world.relays[relay].cost.0 = micros(100);
     let mut rounds = [(0, world.now); 400];
     let mut longest = Duration::ZERO;
@@ -100,7 +106,8 @@ fn checks_that_need_rounds_without_pause_do_not_keep_a_crowded_relay_full() {
         for (cache, (number, began)) in rounds.iter_mut().enumerate() {
             longest = longest.max(world.now.since(*began));
             if world.caches[cache].confirmed >= *number {
-                (*number, *began) = (*number + 1, world.now);
+                *number += 1;
+                *began = world.now;
                 let round = Round { number: *number, nonce: *number };
                 world.tell_cache(cache, |replica, now| replica.begin_round(now, round, true));
             }

@@ -183,7 +183,11 @@ impl Homes {
         let Some(best) = self.best(now, is_other) else { return };
         let other = &self.contacts[best];
         let order = self.fitness(now, other, false).cmp(&self.fitness(now, home, false));
-        let is_crammed = order.is_eq() && home.cycle > PATIENCE.max(other.cycle * 3 / 2);
+        // Where the other is crowded too, moves would add to the load and gain little.
+        let is_calm = other.cycle <= PATIENCE;
+        let most =
+            if is_calm { PATIENCE.max(other.cycle * 3 / 2) } else { 2 * other.cycle + PATIENCE };
+        let is_crammed = order.is_eq() && home.cycle > most;
         let is_shed = is_crammed && now >= self.next_own_turn(self.crammed_since, home.servers);
         let is_first_choice = other.rank < home.rank && now >= other.trusted_at;
         let is_wanted = order.is_lt()
