@@ -63,7 +63,8 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [A common beat](the-beat.md) | All relays keep one beat, as quick as the measured queueing allows, and their threads are staggered within it. | partly replaced by [the relay's pace](the-relay-sets-the-pace.md) |
 | [The relay sets the pace](the-relay-sets-the-pace.md) | A relay times its own turns, and gives every cache the slack that the median server needs. | stands |
 | [The pace of a cache](the-pace-of-a-cache.md) | A cache asks before it moves, and a large site spares slow nodes. | stands |
-| [The packets of a node](packets-of-a-node.md) | Among many relays a node sends fewer copies, and relays say ever less to one that is late. | stands |
+| [The packets of a node](packets-of-a-node.md) | Among many relays a node sends fewer copies, and relays say ever less to one that is late. | partly replaced by [the cadence](the-cadence-of-relays.md) |
+| [The cadence of relays](the-cadence-of-relays.md) | A relay sends each node one message in a time that follows the number of relays, however many checks wait. | stands |
 | [Turns as datagrams](datagrams.md) | Turns by UDP shortened no wait between machines, so all go through TLS. | removed |
 | [Restarting an agent](restarting-an-agent.md) | A stopped agent's checks wait for its successor. | stands |
 | [Verifying the tree](verifying-the-tree.md) | The checker judges servers' and relays' leases apart, and long lines report their own lateness. | stands |

@@ -2,7 +2,7 @@
 
 **Decision.** Among many relays, a node sends the copies of its small ranges joined and less often, and a relay says ever less to a node that is late. Relays also renew and report less often as there are more of them, and a large site's caches leave slow nodes alone.
 
-**Status: stands.**
+**Status: partly replaced.** Relays now renew and report by [one cadence](the-cadence-of-relays.md).
 
 ## The problem
 
