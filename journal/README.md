@@ -242,6 +242,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Figures of earlier builds](runs/earlier-figures.md) | what the performance page said before 0.2 |
 | [Where the time of a write goes](where-the-time-goes.md) | each phase of a write on 106 machines, beside the limit |
 | [The new loop, proofs and storage against 0.3](runs/new-loop-and-storage.md) | alternating runs on an idle machine, and a collapse that the benchmark caused |
+| [The cadence, crowds and slices on 32 cores](runs/cadence-and-crowds.md) | single runs on a busy host, and a collapse of private caches |
 | [Release 0.3 against the next targets](baseline-0.3.md) | checks without a clock, waits under stalls and overload, writes and storage |
 | [The upgrade from 0.1](runs/upgrade-from-0.1.md) | both real binaries under systemd, the mistakes, and 0.1's documents against 0.2 |
 | [A first reading](runs/first-reading.md) | the packages, the example and a cluster with two sites, from the manual alone |

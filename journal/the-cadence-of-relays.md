@@ -88,9 +88,9 @@ What did gain, about a seventh of the wait behind a slow line, is that a relay s
 | --- | --- |
 | 9,600 private caches: a storm's p99 at 0.6, and no refusal | The p99 is one lease, and that follows a round of up to 250 ms. A cache's profile is flat: 1.7 ms of CPU time a second, with no function of ours above 6%. That is 16 of 32 cores before any check or relay. **On a host that withheld 2 cores, [the fleet collapsed](bugs/private_caches_collapse.md).** |
 | the cores of nodes and agents at 0.75 | They took 10.7 in a storm, where 0.3 took 14.7 on another day. A spread of 17 ms takes 9.9, and adds 8 ms to the p99, so we kept 14. |
-| a check's p99 from due in a burst at a quarter | It is 25 ms. At about 2 µs a change, 1,200 caches need some 48 s of CPU time for 20,000, so the burst takes every core while it lasts, and workers queue behind agents. The longest slices for agents gave 11 ms, and made bursts half as long again, and every other wait longer. |
-| 1,220 lines and 26 constants | The policy is about 80 lines longer. See below. |
+| a check's p99 from due in a burst at a quarter | It is 25 ms. The caches apply 24 million changes in 1.2 s, which by estimate takes every core, so workers queue behind agents. The longest slices for agents gave 11 ms, and made bursts half as long again, and every other wait longer. |
+| 1,220 lines and 26 constants | The policy is about 70 lines longer. See below. |
 
-We turned off 14 rules, one at a time. The protocol's tests failed without 5: sparing relays that are both short of leases, spreading turns by the queue, the limit for servers that hold writes up, rarer renewals of long leases, and the spares of very distant caches.
+We turned off 14 rules, one at a time. The protocol's tests, less the slowest three, failed without 5: sparing relays that are both short of leases, spreading turns by the queue, the limit for servers that hold writes up, rarer renewals of long leases, and the spares of very distant caches.
 Of the other 9, four have shown a gain. Waiting out a passing reluctance halves the moves, and waiting for proof that another relay is quicker halves the checks that wait. Shedding caches takes a third off the wait behind a slow line, and now has a test. The rest after a slow answer has [its figures](the-relay-sets-the-pace.md#relays-that-are-short-of-cpu-time) from the simulation.
 The other five are the budget, asking far relays together, the rests in a crowd, slack for queueing and the beat's hysteresis. No test of the protocol's holds them. Most guard against overload on real cores, which virtual time does not have, and together they are under 100 lines. So none was deleted.
