@@ -1,6 +1,6 @@
 # The guard
 
-**Decision.** `inforce guard` checks every piece of a request or a reply after it has read it, and takes a hold only for an exchange that is long or large. It is an ordinary worker, and needs no new rule.
+**Decision.** `inforce guard` checks every piece of a request or a reply after it has read it, and takes a hold only for an exchange that is long or large. It is an ordinary worker, and needs no new rule. [Its speed](guard-speed.md) has a page of its own.
 
 **Status: stands.**
 

@@ -40,11 +40,11 @@ A WebSocket, an upload and two streamed replies carried a stamp every 2 ms. In 1
 Some 75 odd requests went to a mock: paths, fragments, capitals, doubled and conflicting lengths, trailers, `Expect`, `HEAD`, `CONNECT`, HTTP/1.0, pipelines of several people, refused and false upgrades, and headers like the subject's. These oddities remain:
 
 - An application that leaves a body unread, and also ignores `Connection: close`, takes that body for an unchecked request. The client does not get its reply.
-- `admin%20` and `admin.` take the wide route and not that of `admin`, which matters if the application trims them.
-- A guard that gets SIGTERM can exit before it has confirmed its sessions. A removal just afterwards waited 1 s, and was `unverified`.
-- An upload that is cut sometimes gets a 502 first.
+- `admin%20` and `admin.` take the wide route and not that of `admin`, which matters if the application trims them. Mended since.
+- A guard that gets SIGTERM can exit before it has confirmed its sessions. A removal just afterwards waited 1 s, and was `unverified`. Mended since.
+- An upload that is cut sometimes gets a 502 first. Mended since.
 - A client that half-closes after its request gets no reply.
-- A reply in `Transfer-Encoding: gzip, chunked` loses that header, and one with over 100 headers becomes a 502.
+- A reply in `Transfer-Encoding: gzip, chunked` loses that header, and one with over 100 headers becomes a 502. Now both do.
 
 ## `inforce hold`
 
