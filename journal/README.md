@@ -194,7 +194,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Upgrading a running fleet](rolling-upgrades.md) | The edition follows the cluster version, older servers stay admitted, and CI upgrades a real fleet of the last release. | stands |
 | [The guard](guard.md) | A proxy checks each piece after reading it, and holds only long exchanges. | stands |
 | [The guard's speed](guard-speed.md) | Connections share proofs. It serves 1.2 to 1.6 times as much as nginx with `auth_request`, where the aim was 2. | stands |
-| [Following PostgreSQL](following-postgresql.md) | `sync` begins as a comparison that writes nothing. | stands |
+| [Following PostgreSQL](following-postgresql.md) | A feed claims its source, compares at every start, and answers waits through the nodes. | stands |
 
 ## Testing and measuring
 

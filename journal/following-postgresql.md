@@ -1,25 +1,61 @@
 # Following PostgreSQL
 
-**Decision.** `inforce sync` begins as a comparison of a store with its tables, which writes nothing. Writing waits until a source's cursor can commit with its changes.
+**Decision.** A feed claims its source in the log, and each of its requests carries that claim and an LSN. It begins every run by comparing the store with the tables, and streams from a temporary copy of its slot. A wait for a commit is answered by the feed, through a question that a node puts to it, and adds nothing to the log.
 
-**Status: stands.** The feed itself is not built.
+**Status: stands.**
 
 ## The problem
 
 In a hospital most access changes in a rota or an admissions table, so the promise starts too late. A hand-written feed, tried as a new user would write it, brought back a deleted shift through a late worker, and undid a verified `revoke-all` at its next run.
 
-## What to build first
+## The cursor
+
+The options on this page were weighed by reasoning, and only the chosen ones were built.
 
 | option | verdict |
 | --- | --- |
-| A feed that writes tuples, with the slot as its only cursor | A frozen feed that wakes would write old changes again. That is the hand-written feed's bug. |
-| The cursor as a grant, guarded by a precondition | It needs no new state. But the feed would need the right to change grants, every export would carry the cursor, and the form would have to be kept for ever. |
-| Copy the tables once, and exit | It undoes an offboarding at each run. |
-| **Compare, and write nothing** | Chosen. It is safe, and it finds the drift of a hand-written feed. The feed needs the same comparison for its first copy, and after every gap in the stream. |
+| The slot as the only cursor | A frozen feed that wakes would write old changes again. That is the hand-written feed's bug. |
+| A grant, guarded by a precondition | It needs no new state. But the feed would need the right to change grants, and every export would carry the cursor. |
+| The LSN alone, which may only rise | A restored database gives out lower ones. And two feeds that have each compared could not be told apart. |
+| A counter, compared and set | It starts again when a source is dropped and made anew, and then an old feed is ahead of it. |
+| **The position of the newest claim, and an LSN under it** | Chosen. A position is never given twice in one history, and the header `Inforce-Origin` keeps a feed out of the next. |
 
-Only the last was built.
+The cursor is a request's first change, and no new field. So fingerprints, staging, the audit trail and the archive needed no new form. A staged request is judged by it again at its commit. The state holds a name, a store, the relations, a position and an LSN for each source.
 
-## Rules that the comparison fixes for the feed
+Ownership is by relation, and not by tuple, which would cost memory for each of 300 million. The price is that a tuple written by hand cannot stand beside a source's in one relation.
+
+## One way to begin
+
+A deletion in the stream has only the row's key, and a tuple stands while any row gives it. So the feed needs every mapped row.
+
+| option | verdict |
+| --- | --- |
+| Ask the table whether another row gives the tuple | Wrong. A commit that waits for its standby is in the stream, but no query sees it yet. |
+| Counts in the replicated state, or on the feed's disk | The first is paid for by every node. The second is not there for the feed that takes over. Gaps would still need a comparison. |
+| A new slot with its exported snapshot, at each start | Making a slot waits for running transactions, and a commit that waits for the feed is one. Neither would ever end. |
+| One lasting slot, a plain snapshot, and the commits that it does not show | Our first plan. But a slot forgets what is confirmed on it. A deletion that the feed has confirmed, and that still waits for a real standby, is then in neither the stream nor the snapshot, and a restart brings the access back. |
+| The same, confirming only what is visible | A commit becomes visible only once it is confirmed. |
+| **The same, streaming from a temporary copy of a slot that is only moved past visible commits** | Chosen. `a_deletion_that_still_waits_for_a_real_standby_outlasts_a_restart` is that scene. |
+
+Every gap then takes the same path as the first copy, so that path is the one that the fault test runs. It also never grants, on the way, what has been revoked since. The price is that each start reads everything, and no commit comes into force meanwhile.
+
+A `TRUNCATE` that waits for the feed keeps its lock, so a starting feed cannot read that table. It need not: it passes over a locked table, and goes on if the stream then truncates it.
+
+`ALTER TABLE … USING`, a swap of names and a renamed label of an enum change rows with no word in the stream. So a query of the catalog runs twice a second, and before every answer to a wait. We first meant to watch `relfilenode`, but a `TRUNCATE` and a `VACUUM FULL` change that too. It watches the `xmin` of the mapped columns' rows in `pg_attribute`.
+
+## The wait
+
+An application's LSN is the end of the whole log, which is usually beyond the last mapped commit.
+
+| option | verdict |
+| --- | --- |
+| Wait until the cursor in the state passes it | The feed would have to write an entry, and an audit record, whenever any table of the database changes. |
+| The feed tells each node how far it has come | After a failover that has lost commits, the new server gives out the same LSNs again, and an old report would end a new wait. |
+| **A node asks the feed after the wait has begun, and the feed asks the database** | Chosen. The question travels while the write is under way. The same query checks the catalog, and shows whether the log must be flushed. It makes the LSN optional. |
+
+The open report is also the sign of life that the standby feed, `status` and the metric go by. A lock in the database was the other way to choose a feed, but a frozen feed keeps one for ever.
+
+## Rules for values
 
 - **A value only fills in an id.** With plain substitution, a nurse called `*` becomes `user:*` and lets everybody in, and one called `night#member` becomes a userset. Such a row is reported by its key.
 - **Values are read as PostgreSQL prints them**, through the simple query protocol. We first meant to cast each column to `text`. On PostgreSQL 15 the cast gives `true`, `a` and `10.0.0.1/32` for a boolean, a `char(3)` and an `inet`, where the printed forms are `t`, `a` with two spaces, and `10.0.0.1`. Replication sends the printed form, so a copy by casts would write tuples that no later deletion matches.
@@ -39,8 +75,13 @@ These are single trials, with the plugin `test_decoding`.
 | A publication of a table with no key | The application's own `DELETE` then fails. | refuse such a table before it makes its publication. |
 | `pg_current_wal_lsn()` after a commit with `synchronous_commit = off` | It was before the commit's end. `pg_current_wal_insert_lsn()` was at it. | teach the second function, or a wait would return early. |
 
-By reading, `tokio-postgres` 0.7 has no replication mode. `pgwire-replication` 0.5 has, with TLS and SCRAM, but it holds a confirmation back until its `status_interval` has passed. A synchronous standby built on it would add that interval to commits.
+By reading, `tokio-postgres` 0.7 has no replication mode. `pgwire-replication` 0.5 has, but it holds a confirmation back until its `status_interval` has passed, which a synchronous standby would add to commits. So `wire.rs` frames that one connection itself, on `postgres-protocol`'s messages and SCRAM and on the same TLS connector.
 
 ## What is left
 
-The cursor and the ownership of relations in the replicated state; the stream; the wait for a commit's LSN; metrics and `status`. The comparison keeps all tuples in one ordered map, and has not been timed on a large table.
+- A start without a full read, for a feed that has only lost its connection.
+- Partitioned tables, whose partitions come and go with no word in the stream.
+- A new slot cannot be made while a commit waits for the feed, so a failover needs an operator if transactions opt in. Release 17 can keep slots through a failover, which we have not tried.
+- A feed that stays connected to a primary that has been replaced answers for that one.
+- Only release 15 has been tried. Sources are not in the oracle or the fuzzer.
+- `explain` and the console still take no link. [A first attempt](attempts/explain-with-links.patch) passed links through, and panicked: a proof spells each name by its id in the index, and a name that only a link mentions has none. The prover must spell through the check's overlay. The patch also needs `parse_link` exported from the API's crate.

@@ -34,6 +34,7 @@ const LISTED: &[(&str, usize)] = &[
     ("cli/cluster upgrades::", 3),
     ("cli/cluster backups::", 2),
     ("cli/cluster roster::", 2),
+    ("cli/cluster sync::", 2),
     ("cli/cluster disks::histories::", 1),
     ("cli/cluster foundings::", 1),
     ("harness/cluster ", 3),

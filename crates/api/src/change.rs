@@ -1,11 +1,14 @@
 //! The changes that an administrator can make, and the preconditions that a batch can depend on.
 
 use inforce_model::TupleCondition;
+use inforce_protocol::Position;
 use jiff::Timestamp;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{BadText, ModelJson, Name, StoreName, Ulid, bounded};
+use crate::{
+    BadText, Lsn, MAX_SOURCE_RELATIONS, ModelJson, Name, SourceName, StoreName, Ulid, bounded,
+};
 
 /// The most actions that one `define_role` may list.
 pub const MAX_ROLE_ACTIONS: usize = 10_000;
@@ -164,6 +167,15 @@ pub enum Change {
     /// Has whatever denies one of these `users` of an identity provider deny her other spellings too,
     /// for good, as in the cluster that a store is copied from. This must be the only change.
     AddPeople { users: Vec<Name> },
+    /// Has `source` own these `relations` of the store, such as `ward#nurse`, and no others. Only requests
+    /// that start with an `advance_source` under this claim may then change their tuples. `inforce sync`
+    /// sends it whenever it starts. This must be the only change.
+    ClaimSource { source: SourceName, store: StoreName, relations: Vec<Name> },
+    /// Says that the rest of the request takes the source's tuples to this `lsn` of its database. The
+    /// request is refused unless `claim` is the position of the newest claim, and no later `lsn` has come.
+    AdvanceSource { source: SourceName, claim: Position, lsn: Lsn },
+    /// Ends a source. Its tuples stay, and are anybody's again. This must be the only change.
+    DropSource { source: SourceName },
 }
 
 impl Change {
@@ -204,6 +216,7 @@ impl Change {
                 | Self::Leave { .. }
                 | Self::UnsetParent { .. }
                 | Self::DeleteTuple { .. }
+                | Self::AdvanceSource { .. }
         )
     }
 
@@ -263,6 +276,11 @@ struct Fields {
     condition: Option<TupleCondition>,
     old_condition: Option<OldCondition>,
     tombstone: Option<bool>,
+    source: Option<SourceName>,
+    #[serde(default, deserialize_with = "relations")]
+    relations: Option<Vec<Name>>,
+    claim: Option<Position>,
+    lsn: Option<Lsn>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -291,6 +309,9 @@ enum Op {
     CloseStore,
     OpenStore,
     AddPeople,
+    ClaimSource,
+    AdvanceSource,
+    DropSource,
 }
 
 fn actions<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Name>>, D::Error> {
@@ -299,6 +320,10 @@ fn actions<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Name>>, D::E
 
 fn users<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Name>>, D::Error> {
     bounded::list::<MAX_PEOPLE, _, _>(from).map(Some)
+}
+
+fn relations<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Vec<Name>>, D::Error> {
+    bounded::list::<MAX_SOURCE_RELATIONS, _, _>(from).map(Some)
 }
 
 impl Fields {
@@ -362,6 +387,9 @@ impl TryFrom<Fields> for Change {
             Op::CloseStore => take!(CloseStore { store }),
             Op::OpenStore => take!(OpenStore { store }),
             Op::AddPeople => take!(AddPeople { users }),
+            Op::ClaimSource => take!(ClaimSource { source, store, relations }),
+            Op::AdvanceSource => take!(AdvanceSource { source, claim, lsn }),
+            Op::DropSource => take!(DropSource { source }),
         };
         match fields.left_over() {
             Some(field) => Err(format!("this op takes no field `{field}`")),

@@ -31,6 +31,7 @@ mod rights_on_disk;
 mod roster;
 mod server_scopes;
 mod size;
+mod sources;
 mod status;
 mod stored;
 mod stores;
@@ -68,7 +69,7 @@ pub use jiff::Timestamp;
 pub use model_diff::{
     Affected, AffectedCheck, ModelDiff, ModelDiffRequest, Orphans, RelationChange, RelationDiff,
 };
-pub use name::{BadText, Name, Reason, RequestId, StoreName};
+pub use name::{BadText, Name, Reason, RequestId, SourceName, StoreName};
 pub use page::{BadCursor, BadPageSize, Cursor, PageSize, RowKey};
 pub use paths::{Link, MAX_PATHS, Paths, Provenance};
 pub use plan::{PlanFormat, PlanReply, PlanRequest, Rendered};
@@ -81,7 +82,7 @@ pub use query::{
     Access, AccessPage, HeldGrant, HoldersQuery, LeftOut, NameKind, NamesPage, NamesQuery,
     PeopleRequest, PermissionsQuery, Person, TOO_LONG,
 };
-pub use receipt::{ChangesReply, Covered, Finding, Miss, Receipt, Unseen, WriteVerdict};
+pub use receipt::{ChangesReply, Covered, Finding, Miss, Receipt, Sourced, Unseen, WriteVerdict};
 pub use rights::{
     Administrator, Administrators, EnrolledServers, MAX_SCOPES, RevokeCertificateRequest,
     RightsRequest, TokenReply, TokenRequest,
@@ -89,6 +90,11 @@ pub use rights::{
 pub use roster::{Drain, Progress};
 pub use server_scopes::{MAX_STORES_IN_SCOPE, ScopeRequest, ScopeSpec, ScopeStatus};
 pub use size::{CeilingRequest, StateSize};
+pub use sources::{
+    BadLsn, CommitInForce, CommitWait, FeedAnswer, FeedQuestion, FeedReport, Lsn,
+    MAX_SOURCE_RELATIONS, SourceList, SourceQuery, SourceRelations, SourceStatus,
+    SourceTuplesQuery,
+};
 pub use status::{
     CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, RelayState,
     RelayStatus, Status, StoppedProvider, TokenWarning, Waits,

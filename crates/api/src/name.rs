@@ -142,6 +142,11 @@ text! {
 }
 
 text! {
+    /// The name of a database whose tables decide some of a store's relations.
+    SourceName, "a source's name", 1..=63
+}
+
+text! {
     /// A store's name. Wherever a store is referred to, its id will do too.
     StoreName, "a store's name", 1..=255
 }

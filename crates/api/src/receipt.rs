@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Because, Change, Grant, HoldsReceipt, Name, StoreName, Timing, Ulid, WriteReply};
+use crate::{
+    Because, Change, Grant, HoldsReceipt, Name, SourceName, StoreName, Timing, Ulid, WriteReply,
+};
 
 /// The most misses, and the most unseen effects, that a receipt spells out.
 const MAX_MISSES: usize = 100;
@@ -126,6 +128,9 @@ pub struct Receipt {
     /// The first 100 of those whose effect depends on what applications bring to their checks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unseen: Vec<Unseen>,
+    /// Each `revoke_all` that has removed a tuple which a source still has.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sourced: Vec<Sourced>,
     /// The removals and lock-outs that are unchecked, reached nobody or missed, and the changes that
     /// are in `now_allowed`, unless the request waives `lifts_lockout`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -166,6 +171,18 @@ pub struct Unseen {
     /// An older model that checks may pin, under which the change may leave access or give it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub model: Option<Ulid>,
+}
+
+/// An offboarding that a source may undo: its feed writes the tuple again when it next compares.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Sourced {
+    /// The change's index.
+    pub change: u32,
+    /// One source that has such a tuple.
+    pub source: SourceName,
+    /// Whether the subject is suspended or deactivated, which outlasts any feed. If not, the change
+    /// is unverified.
+    pub is_locked_out: bool,
 }
 
 /// A change that did not have the effect that it suggests.

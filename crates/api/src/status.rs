@@ -52,6 +52,9 @@ pub struct Status {
     /// until each has reported, or has been struck off. A name is listed once for each such agent.
     #[serde(default)]
     pub missing_servers: Vec<CacheName>,
+    /// The databases that feed stores.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sources: Vec<crate::SourceStatus>,
     /// The caches that a write is waiting for right now. So it is for a relay that is `lagging`.
     pub delaying: Vec<Delay>,
     /// Up to 5 of the writes that the answering node took in the last 10 minutes, the slowest first.

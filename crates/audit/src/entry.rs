@@ -8,7 +8,7 @@ use inforce_api::{
     AuditEntry, AuditOutcome, AuditQuery, Change, Effect, FactKind, Name, StoreName,
     TupleCondition, TupleEffects, Ulid, time,
 };
-use inforce_ledger::{Fact, Op, TupleKey, fold_subject};
+use inforce_ledger::{Fact, Op, SourceOp, TupleKey, fold_subject};
 use inforce_model::{ALL_GROUPS, User};
 
 use crate::bloom::{administrator, issuers};
@@ -186,6 +186,9 @@ fn weight_of_change(op: &Op<'_>) -> usize {
         Op::RevokeAll { subject } => weight([*subject]),
         Op::DefineRole { role, actions } => weight(actions.iter().chain([role]).copied()),
         Op::AddPeople { users } => weight(users.iter().copied()),
+        Op::Source { source, op: SourceOp::Claim { store, relations } } => {
+            weight(relations.iter().chain([source, store]).copied())
+        }
         Op::WriteModel { definition, .. } => weight([*definition]),
         Op::WriteTuple { tuple, condition: Some((name, context)), .. } => {
             weight([tuple.store, tuple.user, tuple.relation, tuple.object, name, context])
@@ -239,6 +242,7 @@ fn effect((fact, added): (Fact<&str>, bool)) -> Effect {
 }
 
 /// `created` is the id that the log gave to a store or a model.
+#[expect(clippy::too_many_lines, reason = "one arm for each kind of change")]
 fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
     let id = |chosen: Option<&str>| created.cloned().or(chosen.map(valid));
     match *op {
@@ -295,6 +299,17 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
         Op::AddPeople { ref users } => {
             Change::AddPeople { users: users.iter().copied().map(name).collect() }
         }
+        Op::Source { source, op: SourceOp::Claim { store, ref relations } } => {
+            Change::ClaimSource {
+                source: valid(source),
+                store: valid(store),
+                relations: relations.iter().copied().map(name).collect(),
+            }
+        }
+        Op::Source { source, op: SourceOp::Advance { claim, lsn } } => {
+            Change::AdvanceSource { source: valid(source), claim, lsn: inforce_api::Lsn(lsn) }
+        }
+        Op::Source { source, op: SourceOp::Drop } => Change::DropSource { source: valid(source) },
         Op::DeleteStore { store } => Change::DeleteStore { store: valid(store) },
         Op::WriteModel { store, definition, id: chosen } => Change::WriteModel {
             store: valid(store),

@@ -30,6 +30,7 @@ mod roster;
 mod seal;
 mod setup;
 mod skip;
+mod source;
 mod status;
 mod store;
 mod strike_off;
@@ -54,6 +55,8 @@ pub(crate) enum Command {
     Import(import::Args),
     Export(export::Args),
     Sync(sync::Args),
+    #[command(subcommand)]
+    Source(source::Command),
     Check(check::Args),
     Plan(plan::Args),
     Hold(hold::Args),
@@ -104,7 +107,8 @@ impl Command {
             Self::Apply(args) => return block_on(apply::run(args, output)),
             Self::Import(args) => return block_on(import::run(args, output)),
             Self::Export(args) => block_on(export::run(args, output))?,
-            Self::Sync(args) => return block_on(sync::run(args, output)),
+            Self::Sync(args) => return sync::run(args, output),
+            Self::Source(command) => return block_on(source::run(command, output)),
             Self::Ask(command) => block_on(query::run(command, output))?,
             Self::Store(command) => return block_on(store::store(command, output)),
             Self::Model(command) => return block_on(store::model(command, output)),

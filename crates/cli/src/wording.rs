@@ -11,6 +11,7 @@ use crate::output::{harmless, warn};
 pub(crate) const MEGABYTE: u64 = 1_000_000;
 
 /// A change as the command that would make it.
+#[expect(clippy::too_many_lines, reason = "one arm for each kind of change")]
 pub(crate) fn change(change: &Change) -> String {
     let with_id = |id: &Option<_>| id.as_ref().map(|id| format!(" as {id}")).unwrap_or_default();
     match change {
@@ -53,6 +54,13 @@ pub(crate) fn change(change: &Change) -> String {
         Change::CloseStore { store } => format!("close-store {}", harmless(store)),
         Change::OpenStore { store } => format!("open-store {}", harmless(store)),
         Change::AddPeople { users } => phrase("add-people", users),
+        Change::ClaimSource { source, store, relations } => {
+            phrase(&format!("claim-source {} {}", harmless(source), harmless(store)), relations)
+        }
+        Change::AdvanceSource { source, lsn, .. } => {
+            format!("advance-source {} {lsn}", harmless(source))
+        }
+        Change::DropSource { source } => format!("source drop {}", harmless(source)),
         Change::DeleteStore { store } => format!("store delete {}", harmless(store)),
         Change::WriteModel { store, id, .. } => {
             format!("model write {}{}", harmless(store), with_id(id))

@@ -316,6 +316,7 @@ impl<'a> Batch<'a> {
                 }
             }
             Op::DeleteTuple { .. } => edge.into_iter().for_each(|it| self.tuple(it, None, None)),
+            Op::Source { .. } => {}
             Op::CreateStore { .. }
             | Op::DeleteStore { .. }
             | Op::WriteModel { .. }

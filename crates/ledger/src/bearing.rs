@@ -71,6 +71,8 @@ impl<'a> Op<'a> {
             | Op::BindGroups { relation: None, .. }
             | Op::Supply { is_supplied: false, .. }
             | Op::AddPeople { .. } => Takes(Anybody),
+            // It changes no fact.
+            Op::Source { .. } => Gives,
             Op::DeleteStore { .. } | Op::RetireModel { .. } | Op::Supply { .. } => Rearranges,
         }
     }

@@ -29,7 +29,7 @@ use crate::size::MOST;
 use crate::snapshot::OwnPart;
 use crate::stage::{Findings, Stage, Watches};
 use crate::stores::Stores;
-use crate::{Edition, Effects, Hazard, Journal, Objection, Pin, Snapshot};
+use crate::{Edition, Effects, Hazard, Journal, Objection, Pin, Snapshot, Sources};
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
@@ -40,6 +40,7 @@ pub struct Ledger {
     /// The names' part of the [size](Self::size).
     pub(crate) name_bytes: u64,
     pub(crate) stores: Stores,
+    pub(crate) sources: Sources,
     pub(crate) search_cache: SearchCache,
     long_lists: LongLists,
     pub(crate) case_index: CaseIndex,
@@ -110,6 +111,7 @@ impl Ledger {
             names: Names::default(),
             name_bytes: 0,
             stores: Stores::default(),
+            sources: Sources::default(),
             search_cache: SearchCache::default(),
             long_lists: LongLists::default(),
             case_index: CaseIndex::default(),
@@ -140,6 +142,7 @@ impl Ledger {
             names: self.names.fork(),
             name_bytes: self.name_bytes,
             stores: self.stores.clone(),
+            sources: self.sources.clone(),
             search_cache: self.search_cache.clone(),
             long_lists: LongLists::default(),
             case_index: self.case_index.fork(),
@@ -214,6 +217,7 @@ impl Ledger {
                 names,
                 name_bytes,
                 stores,
+                sources: Sources::default(),
                 search_cache,
                 case_index,
                 former,

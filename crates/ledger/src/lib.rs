@@ -47,6 +47,7 @@ mod shortening;
 mod size;
 mod snapshot;
 mod sorted_map;
+mod sources;
 mod stage;
 mod stores;
 mod subjects;
@@ -71,6 +72,7 @@ pub use receipt::{Baseline, Register};
 pub use request::{BadRequest, Heading, Op, Precondition, Request, Triple, TupleKey};
 pub use size::{Growth, deactivation_bytes};
 pub use snapshot::Snapshot;
+pub use sources::{MAX_SOURCES, Source, SourceOp, Sources};
 pub use stage::{
     EarlierStores, Ending, Findings, Piece, Plan, ReadSet, ReadSetPart, Reading, SecondEnding,
     Topic, Touched, Watch,

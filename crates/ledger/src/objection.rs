@@ -119,6 +119,24 @@ pub enum Hazard {
     // Roles.
     /// A write that is only to add would take an action from a role.
     DropsAction,
+
+    // Sources.
+    /// A claim or a drop is not the only change of its request, or an advance is not the first.
+    SourceMisplaced,
+    /// The relation belongs to a source, and the request is not that one's.
+    Sourced,
+    /// A source's request changes something that the source does not own.
+    BeyondSource,
+    /// The source has been claimed again or dropped since, or has advanced further.
+    StaleCursor,
+    /// There is no such source.
+    NoSource,
+    /// The store to claim relations of is not there.
+    NoStoreForSource,
+    /// The relation to claim has no tuples of its own under any model.
+    CannotSource,
+    /// There would be too many sources.
+    TooManySources,
 }
 
 impl Hazard {

@@ -3,7 +3,9 @@
 use inforce_api::{DEACTIVATED, MAX_CHANGES, Problem, ProblemKind, Safeguard};
 use inforce_model::{ALL_GROUPS, Plan};
 
-use crate::{Hazard, MAX_LABELS, MAX_STORES, Objection, Op, Outcome, TupleKey, fold_subject};
+use crate::{
+    Hazard, MAX_LABELS, MAX_SOURCES, MAX_STORES, Objection, Op, Outcome, TupleKey, fold_subject,
+};
 
 impl Outcome {
     /// Whether a request was only told to wait for a [sweep](crate::Ledger::sweep) or an expiry, and to come again.
@@ -104,7 +106,7 @@ fn problem(Objection { hazard, change }: Objection, op: Option<&Op<'_>>) -> Prob
             ProblemKind::Conflict,
             "only the newest model can be rolled back, and only if an older one still answers".to_owned(),
         ),
-        _ => of_supply(hazard, op).unwrap_or_else(|| in_store(hazard, op)),
+        _ => of_source(hazard).or_else(|| of_supply(hazard, op)).unwrap_or_else(|| in_store(hazard, op)),
     };
     Problem::new(kind, format!("change {change}: {detail}"))
 }
@@ -255,4 +257,37 @@ fn of_tuple(hazard: Hazard, key: TupleKey<'_>) -> (ProblemKind, String) {
         _ => (InvalidTuple, "the relation does not admit this kind of user"),
     };
     (kind, format!("the tuple {:?} {:?} {:?}: {why}", key.user, key.relation, key.object))
+}
+
+fn of_source(hazard: Hazard) -> Option<(ProblemKind, String)> {
+    use ProblemKind::{BadRequest, Conflict, NotFound, PreconditionFailed};
+    let (kind, detail) = match hazard {
+        Hazard::SourceMisplaced => (
+            BadRequest,
+            "`advance_source` must be the first change, and `claim_source` or `drop_source` the only one",
+        ),
+        // OpenFGA's clients take a conflict to mean that the tuple is already as they want it.
+        Hazard::Sourced => (
+            BadRequest,
+            "a source owns that relation, as `inforce status` shows: change the row in its database, \
+             or lock the person out with `inforce suspend`",
+        ),
+        Hazard::BeyondSource => (BadRequest, "a source may change only the tuples that it owns"),
+        Hazard::StaleCursor => (
+            PreconditionFailed,
+            "the source has been dropped, claimed by another feed, or advanced further",
+        ),
+        Hazard::NoSource => (NotFound, "there is no such source"),
+        Hazard::NoStoreForSource => (NotFound, "no one store has that id or name"),
+        Hazard::CannotSource => (
+            Conflict,
+            "each relation must be a `type#relation` that the store's model gives tuples, and \
+             neither supplied nor bound to the directory",
+        ),
+        Hazard::TooManySources => {
+            return Some((Conflict, format!("a cluster may have {MAX_SOURCES} sources")));
+        }
+        _ => return None,
+    };
+    Some((kind, detail.to_owned()))
 }

@@ -11,6 +11,7 @@ use inforce_model::{ALL_GROUPS, Malformed, Object, SubjectName, Tuple, User, WIL
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::SourceOp;
 use crate::idempotency::Key;
 
 /// BLAKE3 is several times faster on pieces of this size than on single names.
@@ -194,6 +195,11 @@ pub enum Op<'a> {
     AddPeople {
         users: Vec<&'a str>,
     },
+    Source {
+        source: &'a str,
+        #[serde(borrow)]
+        op: SourceOp<'a>,
+    },
 }
 
 /// Bytes that [`Request::encode`] did not write.
@@ -213,6 +219,12 @@ impl<'a> Request<'a> {
         let ((id, actor, reason, preconditions, changes), rest) =
             postcard::take_from_bytes(encoded)?;
         Ok((Self { id, actor, reason, preconditions, changes: Vec::new() }, changes, rest))
+    }
+
+    /// The first change of an encoded request, which is found without reading the others.
+    pub fn first_change_of(encoded: &'a [u8]) -> Option<Op<'a>> {
+        let (_, _, changes) = Self::without_changes(encoded).ok().filter(|it| it.1 > 0)?;
+        postcard::from_bytes(changes).ok()
     }
 
     /// Its heading, given the [fingerprint](Self::fingerprint) that it has with all its changes.
@@ -377,6 +389,7 @@ impl<'a> From<&'a inforce_api::Precondition> for Precondition<'a> {
 }
 
 impl<'a> From<&'a Change> for Op<'a> {
+    #[expect(clippy::too_many_lines, reason = "one arm for each kind of change")]
     fn from(change: &'a Change) -> Self {
         match change {
             Change::Grant { subject, action, resource, expires_at } => Self::Grant {
@@ -417,6 +430,14 @@ impl<'a> From<&'a Change> for Op<'a> {
             Change::AddPeople { users } => {
                 Self::AddPeople { users: users.iter().map(Name::as_str).collect() }
             }
+            Change::ClaimSource { source, store, relations } => {
+                let relations = relations.iter().map(Name::as_str).collect();
+                Self::Source { source, op: SourceOp::Claim { store, relations } }
+            }
+            &Change::AdvanceSource { ref source, claim, lsn } => {
+                Self::Source { source, op: SourceOp::Advance { claim, lsn: lsn.0 } }
+            }
+            Change::DropSource { source } => Self::Source { source, op: SourceOp::Drop },
             Change::DeleteStore { store } => Self::DeleteStore { store },
             Change::WriteModel { store, definition, id } => {
                 Self::WriteModel { store, definition, id: id.as_deref() }

@@ -166,6 +166,7 @@ impl Ledger {
             | Op::DeleteStore { .. }
             | Op::RetireModel { .. }
             | Op::Supply { .. }
+            | Op::Source { .. }
             | Op::SetClosed { .. }
             | Op::RollBackModel { .. }
             | Op::BindGroups { relation: None, .. } => Growth::None,

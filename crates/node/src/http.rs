@@ -33,6 +33,7 @@ mod scim;
 mod server_scopes;
 mod service_accounts;
 mod slow_writes;
+mod sources;
 mod spans;
 mod status;
 mod stores;
@@ -111,6 +112,7 @@ struct Api {
     batches: FairQueue,
     last_survey: LastSurvey,
     lag: Arc<Lag>,
+    feeds: sources::Feeds,
     read_ahead: openfga::ReadAhead,
     metrics: Metrics,
     slow_writes: SharedSlowWrites,
@@ -161,6 +163,7 @@ pub async fn serve(
         batches: FairQueue::new(QUEUE_TIMEOUT),
         last_survey: LastSurvey::default(),
         lag: Arc::default(),
+        feeds: sources::Feeds::default(),
         read_ahead: openfga::ReadAhead::default(),
         metrics: Metrics::new(),
         slow_writes: SharedSlowWrites::default(),
@@ -243,6 +246,11 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(stores::model))
         .routes(routes!(model_diff::diff))
         .routes(routes!(stores::tuples))
+        .routes(routes!(sources::list))
+        .routes(routes!(sources::tuples))
+        .routes(routes!(sources::relations))
+        .routes(routes!(sources::wait))
+        .routes(routes!(sources::report))
         .routes(routes!(watch::watch))
         .routes(routes!(audit::search))
         .routes(routes!(audit::paths))

@@ -15,4 +15,5 @@ pub use actor::{Actor, Credential, EXPIRY_ACTOR, Need, ROOT_ACTOR, Refusal};
 pub use administrators::{Act, Administrators, Context, Done, HeldToken};
 pub use attempts::Attempts;
 pub use review_list::ReviewList;
+pub use scope::may_feed;
 pub use token::{ApiSecret, Presented};

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fmt::Display;
 
 use inforce_api::{BREAK_GLASS_PREFIX, Name, Rights};
-use inforce_ledger::{Edition, Ledger, Op, Request, TupleKey};
+use inforce_ledger::{Edition, Ledger, Op, Request, Source, SourceOp, TupleKey};
 
 use crate::Refusal;
 
@@ -22,7 +22,7 @@ pub(crate) fn check(
         |store| !owned.is_empty() && ledger.store_id(store).is_some_and(|id| owned.contains(&id));
     let mut subtree = ledger.subtree(scopes);
     let mut within = |resource| subtree.contains(resource);
-    let relations = Relations::of(scopes, ledger);
+    let relations = Relations::of(scopes, |it| ledger.store_id(it));
     // A precondition's outcome tells whether a grant exists.
     if let Some(index) = request.preconditions.iter().position(|it| !within(it.grant.resource)) {
         return Err(Refusal::OutOfScope(format!("precondition {index}")));
@@ -53,6 +53,20 @@ pub(crate) fn check(
         | Op::RetireModel { store, .. }
         | Op::RollBackModel { store, .. }
         | Op::Supply { store, .. } => !owns(store),
+        // Whoever takes a source over, or ends it, must have been able to feed it.
+        Op::Source { source, ref op } => {
+            let may_feed = |it| may_feed(rights, it, |it| ledger.store_id(it));
+            let may_claim = |store, claimed: &[&str]| {
+                let id = ledger.store_id(store);
+                owns(store) || id.is_some_and(|id| claimed.iter().all(|it| relations.cover(id, it)))
+            };
+            match (ledger.sources().get(source), op) {
+                (old, SourceOp::Claim { store, relations }) => {
+                    !old.is_none_or(may_feed) || !may_claim(store, relations)
+                }
+                (old, _) => !old.is_some_and(may_feed),
+            }
+        }
         Op::CreateStore { .. }
         | Op::DeleteStore { .. }
         | Op::SetClosed { .. }
@@ -76,17 +90,34 @@ pub(crate) fn check(
     }
 }
 
+/// Whether `rights` allow writing every tuple of `source`. They then allow reading those too.
+pub fn may_feed<'a>(
+    rights: &'a Rights,
+    source: &Source,
+    store_id: impl Fn(&str) -> Option<&'a str>,
+) -> bool {
+    let relations = Relations::of(&rights.change_under, &store_id);
+    rights.change
+        || rights.own_stores.iter().any(|it| store_id(it) == Some(&source.store))
+        || source.relations.iter().all(|it| relations.cover(&source.store, it))
+}
+
 /// The scopes that are spelled `tuples:STORE:TYPE#RELATION` or `tuples:STORE:*`, by their store's id.
 struct Relations<'a>(HashSet<(&'a str, Option<(&'a str, &'a str)>)>);
 
 impl<'a> Relations<'a> {
-    fn of(scopes: &'a [Name], ledger: &'a Ledger) -> Self {
+    fn of(scopes: &'a [Name], store_id: impl Fn(&str) -> Option<&'a str>) -> Self {
         let read = |scope: &'a Name| {
             let (store, relation) = scope.as_str().strip_prefix("tuples:")?.rsplit_once(':')?;
             let relation = if relation == "*" { None } else { Some(relation.split_once('#')?) };
-            Some((ledger.store_id(store)?, relation))
+            Some((store_id(store)?, relation))
         };
         Self(scopes.iter().filter_map(read).collect())
+    }
+
+    /// `relation` is spelled `type#relation`.
+    fn cover(&self, store_id: &str, relation: &str) -> bool {
+        self.0.contains(&(store_id, None)) || self.0.contains(&(store_id, relation.split_once('#')))
     }
 
     fn contain(&self, tuple: TupleKey<'_>, ledger: &Ledger) -> bool {

@@ -9,8 +9,8 @@ use std::cell::OnceCell;
 use std::collections::HashMap;
 
 use inforce_api::{
-    ADOPTABLE, Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name, Timestamp,
-    TypedId,
+    ADOPTABLE, Change, DEACTIVATED, HeldGrant, MAX_CHANGES, MAX_REQUEST_BYTES, Name, Problem,
+    ProblemKind, Timestamp, TypedId,
 };
 use inforce_ledger::{
     Edition, Ledger, MAX_CONDITION_BYTES, Op, Pin, StoredTuple, Triple, also_covered,
@@ -378,6 +378,10 @@ impl<'a> Access<'a> {
         let Some(pin) = self.pin().cloned() else { return Ok(()) };
         let keeps_blocks = ["user", "group"].iter().any(|kind| self.rows_may_block(old, kind));
         for tuple in tuples(&pin, old).filter(|it| !it.is_bound) {
+            if self.is_sourced(&tuple) {
+                self.keep_sourced_block(&tuple, old, new)?;
+                continue;
+            }
             let unspellable = Error::unspellable;
             let moved = tuple.renamed(old, new).ok_or_else(unspellable)?;
             // Whether the new name has the tuple already or not, no block may get weaker.
@@ -411,6 +415,33 @@ impl<'a> Access<'a> {
             }
         }
         Ok(())
+    }
+
+    /// No rename reaches a source's rows, and its feed would never remove a tuple that had been moved.
+    fn is_sourced(&self, tuple: &StoredTuple) -> bool {
+        let store = || self.ledger.store_id(&tuple.store);
+        let mut sources = self.ledger.sources().iter().map(|(_, source)| source);
+        sources.any(|it| it.owns(&tuple.object, &tuple.relation) && store() == Some(&it.store))
+    }
+
+    /// A user who would shed a block is suspended. Nothing else can stand in for one.
+    fn keep_sourced_block(
+        &mut self,
+        tuple: &StoredTuple,
+        old: &Name,
+        new: &Name,
+    ) -> Result<(), Error> {
+        let is_hers = tuple.user.strip_prefix("user:") == Some(old.as_str());
+        match (tuple.can_deny, is_hers) {
+            (false, _) => Ok(()),
+            (true, true) if self.is_same_name(old, new) => Ok(()),
+            (true, true) => self.push(Change::Suspend { subject: new.clone() }),
+            (true, false) => {
+                let detail =
+                    "a source's rows block by this name, so it cannot change while they do";
+                Err(Problem::new(ProblemKind::Conflict, detail).into())
+            }
+        }
     }
 
     fn pin(&self) -> Option<&Pin> {

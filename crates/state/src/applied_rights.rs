@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use inforce_api::{Administrator, Name, Rights, StateSize};
-use inforce_ledger::Suspensions;
+use inforce_ledger::{Sources, Suspensions};
 use inforce_protocol::Position;
 use inforce_rights::{Actor, Administrators, Context, Credential, Need, Refusal};
 use inforce_scim::Directory;
@@ -24,6 +24,8 @@ pub struct AppliedRights {
     pub administrators: Arc<Administrators>,
     /// Who is locked out.
     pub suspensions: Suspensions,
+    /// Which relations the sources own, and how far each has come.
+    pub sources: Sources,
     /// The identity provider's users and groups.
     pub directory: Arc<Directory>,
     /// What each administrator has been charged.

@@ -341,11 +341,12 @@ impl State {
             return Ok(Some(Ok(outcome)));
         }
         let verdict = timely.and_then(|()| match search {
-            Some((verdict, _)) => {
-                (self.admit_again(credential, request.actor, unix_ms)).and(verdict.clone()).map(
-                    |objection| objection.or_else(|| self.repeats.objection(request, &self.ledger)),
-                )
-            }
+            Some((verdict, _)) => (self.admit_again(credential, request.actor, unix_ms))
+                .and(verdict.clone())
+                .map(|objection| {
+                    let stale = self.ledger.objection_to_advance(request.changes.first());
+                    stale.or(objection).or_else(|| self.repeats.objection(request, &self.ledger))
+                }),
             None => self.screen(at.edition, unix_ms, credential, write),
         });
         match self.sweep_for(at, credential, write, verdict, delta)? {
@@ -385,6 +386,7 @@ impl State {
         let applied = self.ledger.apply_with(position, unix_ms, request, findings, begin_receipt);
         let Some((outcome, effect)) = applied.map_err(io::Error::other)? else { return Ok(None) };
         if outcome == Outcome::Applied {
+            self.ledger.follow_sources(request.changes.first());
             self.directory.follow(&request.changes, credential == Credential::Root, &self.ledger);
             if self.mode.held {
                 self.directory.list_repeated_members(&request.changes, &self.ledger);
@@ -428,6 +430,11 @@ impl State {
         self.administrators.admit_write(credential, request, &self.ledger, context)?;
         self.mode.admit_write(credential, request)?;
         self.spare_providers(request)?;
+        // While a restore is held, root repeats what was lost, and a feed's revocations are among that.
+        if let Some(objection) = self.ledger.objection_of_sources(&request.changes, self.mode.held)
+        {
+            return Ok(Some(objection));
+        }
         self.admit_size(request, now_ms)?;
         if edition != Edition::First {
             self.admit_to_index(&request.changes)?;

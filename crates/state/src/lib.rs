@@ -245,6 +245,7 @@ impl State {
             log_seconds: self.ledger.log_seconds(),
             administrators: self.administrators.clone(),
             suspensions: self.ledger.suspensions(),
+            sources: self.ledger.sources().clone(),
             directory: self.directory.clone().into(),
             accounts: self.accounts.clone(),
             size: self.size(),

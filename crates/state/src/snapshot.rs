@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read};
 use std::sync::Arc;
 
 use inforce_audit::Trail;
-use inforce_ledger::{KeyAges, Ledger};
+use inforce_ledger::{KeyAges, Ledger, Sources};
 use inforce_log::{Extras, Founding, WriteSnapshot};
 use inforce_protocol::{
     CertificateId, Head, LogPrefix, NodeAddress, NodeName, Origin, Position, Roster, Rosters,
@@ -82,6 +82,7 @@ pub struct ThirdAdditions {
 #[derive(Default, Serialize, Deserialize)]
 pub struct FourthAdditions {
     on_record: OnRecord,
+    sources: Sources,
 }
 
 impl State {
@@ -140,7 +141,10 @@ impl State {
             source: self.source.clone(),
             left_out: self.directory.left_out.clone(),
         };
-        let fourth = FourthAdditions { on_record: self.on_record.clone() };
+        let fourth = FourthAdditions {
+            on_record: self.on_record.clone(),
+            sources: self.ledger.sources().clone(),
+        };
         debug_assert!(
             self.version >= Version::FOURTH
                 || postcard::to_stdvec(&fourth) == postcard::to_stdvec(&FourthAdditions::default()),
@@ -230,6 +234,7 @@ impl State {
             on_record: fourth.on_record,
             ..Self::with(ledger, snapshot.version)
         };
+        state.ledger.restore_sources(fourth.sources);
         state.latest = third.latest.unwrap_or(state.latest);
         state.directory.left_out = third.left_out;
         state.enrolments.index_issuers();

@@ -1,34 +1,43 @@
-//! Reading a source's tables from PostgreSQL, all in one snapshot.
+//! Connections to a source's database, and reading its tables.
 
-use std::env;
+use std::collections::HashSet;
 use std::net::IpAddr;
+use std::ops::Deref;
 use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{env, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::TryStreamExt;
 use postgres_protocol::escape::escape_identifier;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
-use tokio_postgres::config::{Host, SslMode};
-use tokio_postgres::types::Type;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::{Client, Config, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::source::{Source, Table};
+use crate::catalog::Layout;
+use crate::source::Source;
+use crate::wire::Wire;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// For what a healthy database does at once.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(10);
 
-/// With `row_security` off, a policy that would hide rows is an error. Times print in one form.
-const BEGIN: &str = "SET row_security = off; SET DateStyle = ISO; SET TimeZone = UTC;
-    BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+/// With `row_security` off, a policy that would hide rows is an error. Times print in one form. The
+/// feed's own commits must not wait for the feed. And a feed that freezes holds no lock for long.
+const SETTINGS: &str = "SET row_security = off; SET DateStyle = ISO; SET TimeZone = UTC;
+    SET synchronous_commit = local; SET statement_timeout = 0;
+    SET idle_in_transaction_session_timeout = '60s';";
 
-const PRIMARY_KEY: &str = "SELECT attname::text FROM pg_index
-    JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY(indkey)
-    WHERE indrelid = $1::text::regclass AND indisprimary ORDER BY attnum";
+const SERVER: &str = "SELECT pg_postmaster_start_time()::text";
+
+/// Begins a transaction that sees every table as it was at its first query.
+pub(crate) const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
 /// Where a database is. Whoever can alter its rows on the way can grant access, so one on another
 /// machine is reached only over TLS, with its certificate verified.
@@ -57,74 +66,130 @@ impl Address {
     }
 }
 
-/// An open transaction, which sees every table as it was at one moment.
-pub(crate) struct Snapshot(Client);
-
-/// One row, as PostgreSQL prints its values.
-pub(crate) struct Row<'a> {
-    /// One for each of [the table's columns](Table::columns).
-    pub(crate) values: &'a [Option<&'a str>],
-    key_names: &'a [String],
-    key: &'a [Option<&'a str>],
+/// The way to one database.
+pub(crate) struct Database {
+    config: Config,
+    tls: MakeRustlsConnect,
 }
 
-impl Row<'_> {
-    /// Its primary key, or its mapped columns if the table has none.
-    pub(crate) fn key(&self) -> String {
-        let parts = self.key_names.iter().zip(self.key);
-        Vec::from_iter(parts.map(|(name, value)| format!("{name}={}", value.unwrap_or("NULL"))))
-            .join(", ")
-    }
-}
-
-impl Snapshot {
-    pub(crate) async fn of(source: &Source) -> Result<Self> {
+impl Database {
+    pub(crate) fn of(source: &Source) -> Result<Self> {
         let Address(mut config) = Address::parse(source.postgres.get_ref())?;
-        config.application_name(format!("inforce_{}", source.name));
-        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT));
+        config.application_name(source.name_in_database());
+        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(TIMEOUT));
         if let (None, Ok(password)) = (config.get_password(), env::var("PGPASSWORD")) {
             config.password(password);
         }
-        let tls = tls(source.postgres_ca.as_deref())?;
-        let (client, connection) =
-            config.connect(tls).await.context("cannot connect to PostgreSQL")?;
-        // If the connection fails, so does the client's next call.
-        tokio::spawn(connection);
-        client.batch_execute(BEGIN).await?;
-        Ok(Self(client))
+        Ok(Self { config, tls: tls(source.postgres_ca.as_deref())? })
     }
 
-    pub(crate) async fn read(&self, table: &Table, mut take: impl FnMut(Row<'_>)) -> Result<()> {
-        let name: String =
-            self.0.query_one("SELECT $1::text::regclass::text", &[&table.name]).await?.get(0);
-        let mut key_names =
-            Vec::from_iter(self.0.query(PRIMARY_KEY, &[&name]).await?.iter().map(|it| it.get(0)));
-        if key_names.is_empty() {
-            key_names.extend(table.columns().map(str::to_owned));
-        }
-        let mapped = table.columns().count();
-        let columns = Vec::from_iter(
-            table.columns().chain(key_names.iter().map(String::as_str)).map(escape_identifier),
-        );
-        let query = format!("SELECT {} FROM {name}", columns.join(", "));
-        let statement = self.0.prepare(&query).await?;
-        if let Some(column) = &table.expires_at {
-            let is_instant = *statement.columns()[mapped - 1].type_() == Type::TIMESTAMPTZ;
-            ensure!(
-                is_instant,
-                "{column} must be a timestamptz, since any other time lacks its zone"
-            );
-        }
-        let mut messages = pin!(self.0.simple_query_raw(&query).await?);
-        while let Some(message) = messages.try_next().await? {
-            if let SimpleQueryMessage::Row(row) = message {
-                let all =
-                    (0..row.len()).map(|it| row.try_get(it)).collect::<Result<Vec<_>, _>>()?;
-                let (values, key) = all.split_at(mapped);
-                take(Row { values, key_names: &key_names, key });
+    /// Passes over those of its hosts that are standbys.
+    pub(crate) fn primary(mut self) -> Self {
+        self.config.target_session_attrs(TargetSessionAttrs::ReadWrite);
+        self
+    }
+
+    pub(crate) async fn connect(&self) -> Result<Connection> {
+        let connect = async {
+            let (client, connection) = self.config.connect(self.tls.clone()).await?;
+            // If the connection fails, so does the client's next call.
+            let mut task = JoinSet::new();
+            task.spawn(connection);
+            client.batch_execute(SETTINGS).await?;
+            let server = client.query_one(SERVER, &[]).await?.get(0);
+            anyhow::Ok(Connection { client, server, _task: task })
+        };
+        let hosts = self.config.get_hosts().len() as u32;
+        let connected = timeout(TIMEOUT * (hosts + 1), connect).await.map_err(anyhow::Error::from);
+        connected.flatten().context("cannot connect to PostgreSQL")
+    }
+
+    /// A replication connection to the same server as `beside`.
+    pub(crate) async fn replicate(&self, beside: &Connection) -> Result<Wire> {
+        let mut failure = anyhow!(io::Error::other("another server has answered"));
+        for host in 0..self.config.get_hosts().len() {
+            let connect = async {
+                let mut wire = Wire::connect(&self.config, host, self.tls.clone()).await?;
+                let server = wire.query(&format!("{SETTINGS} {SERVER}")).await?;
+                anyhow::Ok((server == beside.server).then_some(wire))
+            };
+            match timeout(TIMEOUT, connect).await.map_err(anyhow::Error::from).flatten() {
+                Ok(Some(wire)) => return Ok(wire),
+                Ok(None) => {}
+                Err(error) => failure = error,
             }
         }
-        Ok(())
+        Err(failure.context("cannot connect to PostgreSQL for replication"))
+    }
+}
+
+/// Dropping it closes it, even in the middle of a query.
+pub(crate) struct Connection {
+    client: Client,
+    /// Tells one run of one server from any other.
+    pub(crate) server: String,
+    _task: JoinSet<Result<(), tokio_postgres::Error>>,
+}
+
+impl Deref for Connection {
+    type Target = Client;
+
+    fn deref(&self) -> &Client {
+        &self.client
+    }
+}
+
+impl Connection {
+    /// Gives `take` the values of each row of a table, as PostgreSQL prints them. It returns their number.
+    pub(crate) async fn read(
+        &self,
+        layout: &Layout,
+        mut take: impl FnMut(&[Option<&str>]),
+    ) -> Result<u64> {
+        let columns = Vec::from_iter(layout.columns.iter().map(|it| escape_identifier(&it.name)));
+        let query = format!("SELECT {} FROM {}", columns.join(", "), layout.name);
+        let mut messages = pin!(self.simple_query_raw(&query).await?);
+        let mut rows = 0;
+        while let Some(message) = messages.try_next().await? {
+            if let SimpleQueryMessage::Row(row) = message {
+                take(&(0..row.len()).map(|it| row.try_get(it)).collect::<Result<Vec<_>, _>>()?);
+                rows += 1;
+            }
+        }
+        Ok(rows)
+    }
+}
+
+/// Which transactions a snapshot shows, as `pg_current_snapshot()` prints it.
+pub(crate) struct Visible {
+    /// It shows none from this one on.
+    pub(crate) next: u64,
+    /// The oldest that was running, or else `next`.
+    pub(crate) oldest: u64,
+    /// The stream has only the lower half of an id.
+    running: HashSet<u32>,
+}
+
+impl Visible {
+    pub(crate) async fn to(connection: &Connection) -> Result<Self> {
+        Self::parse(connection.query_one("SELECT pg_current_snapshot()::text", &[]).await?.get(0))
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let ids = text.split([':', ',']).filter(|it| !it.is_empty()).map(str::parse);
+        let [oldest, next, running @ ..] = &ids.collect::<Result<Vec<u64>, _>>()?[..] else {
+            bail!("{text} is no snapshot");
+        };
+        Ok(Self {
+            next: *next,
+            oldest: *oldest,
+            running: running.iter().map(|&it| it as u32).collect(),
+        })
+    }
+
+    /// Whether it shows a transaction that has committed.
+    pub(crate) fn shows(&self, xid: u32) -> bool {
+        xid.wrapping_sub(self.next as u32).cast_signed() < 0 && !self.running.contains(&xid)
     }
 }
 
@@ -147,6 +212,13 @@ fn tls(authorities: Option<&Path>) -> Result<MakeRustlsConnect> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_snapshot_shows_what_had_ended_also_across_a_wraparound() {
+        let visible = Visible::parse("4294967290:4294967299:4294967290,4294967297").unwrap();
+        let shown = [u32::MAX - 6, u32::MAX - 5, u32::MAX, 1, 2, 3, 4].map(|it| visible.shows(it));
+        assert_eq!(shown, [true, false, true, false, true, false, false]);
+    }
 
     #[test]
     fn only_a_database_on_this_machine_goes_without_tls() {

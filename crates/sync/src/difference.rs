@@ -1,14 +1,14 @@
 //! Comparing the tuples that a source's rows give with those that its store has.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Context, Result};
 use inforce_api::client::Client;
-use inforce_api::{HeldTuple, ListedTuple, PageSize, Timestamp, TuplesQuery};
+use inforce_api::{ListedTuple, PageSize, Timestamp, TuplesPage, TuplesQuery};
 use serde::Serialize;
 
-use crate::database::{Row, Snapshot};
-use crate::source::{Source, Table};
+use crate::catalog::Layout;
+use crate::database::{BEGIN, Database};
+use crate::source::Source;
+use crate::tuples::{BadRow, End, Key, Tuples};
 
 /// A tuple of the source's store.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -17,23 +17,6 @@ pub struct Fact {
     pub user: String,
     pub relation: String,
     pub object: String,
-}
-
-/// When a tuple ends, to the millisecond, as the nodes keep it. A later end is the greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum End {
-    At(Timestamp),
-    Never,
-}
-
-impl End {
-    pub(crate) fn at(time: Timestamp) -> Self {
-        Self::At(Timestamp::from_millisecond(time.as_millisecond()).unwrap_or(time))
-    }
-
-    fn time(self) -> Option<Timestamp> {
-        if let Self::At(time) = self { Some(time) } else { None }
-    }
 }
 
 /// One change that would make the store agree with the tables.
@@ -61,17 +44,6 @@ pub enum Difference {
     },
 }
 
-/// A row that cannot become a tuple.
-#[derive(Debug, Serialize)]
-pub struct BadRow {
-    /// As the file names it.
-    pub table: String,
-    /// Its primary key, such as `id=7`.
-    pub key: String,
-    /// What is wrong with it.
-    pub cause: String,
-}
-
 /// How a source's tables and its store differ.
 #[derive(Debug, Default, Serialize)]
 pub struct Comparison {
@@ -85,67 +57,84 @@ pub struct Comparison {
     pub bad_rows: Vec<BadRow>,
 }
 
+/// How the store differs in one tuple.
+#[derive(Clone, Copy)]
+pub(crate) enum Drift {
+    Missing(End),
+    Altered(End),
+    Stray { can_deny: bool },
+}
+
 /// Reads the tables and then the store, and changes neither.
 pub async fn compare(source: &Source, nodes: &Client) -> Result<Comparison> {
     let mut comparison = Comparison::default();
-    let mut wanted = BTreeMap::new();
-    let snapshot = Snapshot::of(source).await?;
-    for table in source.tables.iter().map(|it| it.get_ref()) {
-        let take = |row: Row<'_>| comparison.take_row(table, &row, &mut wanted);
-        snapshot.read(table, take).await.with_context(|| format!("cannot read {}", table.name))?;
+    let mut tuples = Tuples::default();
+    let database = Database::of(source)?.connect().await?;
+    database.batch_execute(BEGIN).await?;
+    for layout in Layout::of(source, &database).await? {
+        let read = database.read(&layout, |row| tuples.add(source, &layout, row));
+        comparison.rows += read.await.with_context(|| format!("cannot read {}", layout.name))?;
     }
-    drop(snapshot);
-    let began = End::at(nodes.time().await?);
-    let store = source.store.clone();
-    let mut query =
-        TuplesQuery { store, object: None, tombstones: false, after: None, limit: PageSize::MAX };
-    loop {
-        let page = nodes.tuples(&query).await?;
-        let mapped =
-            page.tuples.into_iter().filter(|it| source.maps(&it.tuple.relation, &it.tuple.object));
-        mapped.for_each(|listed| comparison.take_tuple(listed, began, &mut wanted));
-        query.after = page.next;
-        if query.after.is_none() {
-            break;
+    drop(database);
+    let page = async |tombstones, after| {
+        let store = source.store.clone();
+        let query = TuplesQuery { store, object: None, tombstones, after, limit: PageSize::MAX };
+        Ok(nodes.tuples(&query).await?)
+    };
+    let mut drifts = Vec::new();
+    let note = |key, drift| drifts.push((key, drift));
+    comparison.same = find_drift(source, &mut tuples, nodes, page, note).await?;
+    drifts.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+    comparison.differences.extend(drifts.into_iter().map(|(key, drift)| {
+        let [user, relation, object] = key.names().map(str::to_owned);
+        let tuple = Fact { user, relation, object };
+        match drift {
+            Drift::Missing(end) => Difference::Add { tuple, expires_at: end.time() },
+            Drift::Altered(end) => Difference::Rewrite { tuple, expires_at: end.time() },
+            Drift::Stray { can_deny } => Difference::Remove { tuple, can_deny },
         }
-    }
-    // Read last, so that a tuple which has expired meanwhile does not count as missing.
-    let now = End::at(nodes.time().await?);
-    let missing = wanted.into_iter().filter(|&(_, end)| end > now);
-    comparison
-        .differences
-        .extend(missing.map(|(tuple, end)| Difference::Add { tuple, expires_at: end.time() }));
+    }));
+    comparison.bad_rows = tuples.unreported;
     Ok(comparison)
 }
 
-impl Comparison {
-    fn take_row(&mut self, table: &Table, row: &Row<'_>, wanted: &mut BTreeMap<Fact, End>) {
-        self.rows += 1;
-        match table.tuple_of(row.values) {
-            Ok(Some((tuple, end))) => {
-                wanted.entry(tuple).and_modify(|it| *it = end.max(*it)).or_insert(end);
+/// Holds the store's tuples, which `page` lists, or their tombstones if it is given true, against `tuples`. It returns how many agree.
+pub(crate) async fn find_drift(
+    source: &Source,
+    tuples: &mut Tuples,
+    nodes: &Client,
+    page: impl AsyncFn(bool, Option<String>) -> Result<TuplesPage>,
+    mut note: impl FnMut(Key, Drift),
+) -> Result<u64> {
+    let began = End::at(nodes.time().await?);
+    let mut same = 0;
+    let mut next = Some((false, None));
+    while let Some((tombstones, after)) = next {
+        let listed = page(tombstones, after).await?;
+        for ListedTuple { tuple, can_deny, is_bound, .. } in listed.tuples {
+            if !source.maps(&tuple.relation, &tuple.object) {
+                continue;
             }
-            Ok(None) => {}
-            Err(cause) => {
-                let cause = format!("{cause:#}");
-                self.bad_rows.push(BadRow { table: table.name.clone(), key: row.key(), cause });
+            let key = Key::new([&tuple.user, &tuple.relation, &tuple.object]);
+            let held = tuple.expires_at.map_or(End::NEVER, End::at);
+            // An offboarding has left it. If a row still gives the tuple, that counts as missing.
+            if tombstones && tuples.end_of(&key).is_some_and(|it| it > began) {
+                continue;
+            }
+            match tuples.strike_off(&key).filter(|_| !tombstones) {
+                Some(end) if end == held && tuple.condition.is_none() => same += 1,
+                Some(end) if end > began => note(key, Drift::Altered(end)),
+                // It comes and goes with the directory.
+                _ if is_bound => {}
+                _ => note(key, Drift::Stray { can_deny }),
             }
         }
+        next =
+            listed.next.map(|it| (tombstones, Some(it))).or((!tombstones).then_some((true, None)));
     }
-
-    /// Strikes a tuple of the store off `wanted`.
-    fn take_tuple(&mut self, listed: ListedTuple, now: End, wanted: &mut BTreeMap<Fact, End>) {
-        let HeldTuple { user, relation, object, expires_at, condition } = listed.tuple;
-        let tuple = Fact { user, relation, object };
-        let held = expires_at.map_or(End::Never, End::at);
-        match wanted.remove(&tuple) {
-            Some(end) if end == held && condition.is_none() => self.same += 1,
-            Some(end) if end > now => {
-                self.differences.push(Difference::Rewrite { tuple, expires_at: end.time() });
-            }
-            // It comes and goes with the directory.
-            _ if listed.is_bound => {}
-            _ => self.differences.push(Difference::Remove { tuple, can_deny: listed.can_deny }),
-        }
-    }
+    // Read last, so that a tuple which has expired meanwhile does not count as missing.
+    let now = End::at(nodes.time().await?);
+    let missing = tuples.unlisted().filter(|&(_, end)| end > now);
+    missing.for_each(|(key, end)| note(key.clone(), Drift::Missing(end)));
+    Ok(same)
 }

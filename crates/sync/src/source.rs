@@ -1,17 +1,19 @@
 //! The file that describes a source: its database, its store, and which rows give which tuples.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use inforce_api::{StoreName, Timestamp};
+use inforce_api::{MAX_SOURCE_RELATIONS, Name, SourceName, StoreName, Timestamp};
 use inforce_model::Tuple;
 use serde::Deserialize;
 use toml::Spanned;
 
+use crate::catalog::Layout;
 use crate::database::Address;
-use crate::difference::{End, Fact};
 use crate::pattern::Pattern;
+use crate::tuples::{End, Key};
 
 /// PostgreSQL cuts a name to 63 bytes, and the connection's is `inforce_` and the source's.
 const MAX_NAME_BYTES: usize = 55;
@@ -55,6 +57,10 @@ impl FromStr for Source {
         Address::parse(source.postgres.get_ref())
             .with_context(|| line(source.postgres.span().start))?;
         ensure!(!source.tables.is_empty(), "it has no [[table]]");
+        ensure!(
+            source.tables.len() <= MAX_SOURCE_RELATIONS,
+            "it may have {MAX_SOURCE_RELATIONS} of [[table]]"
+        );
         for table in &source.tables {
             table.get_ref().check().with_context(|| line(table.span().start))?;
         }
@@ -72,11 +78,44 @@ fn check_name(name: &str) -> Result<()> {
 }
 
 impl Source {
+    /// Its name.
+    pub fn name(&self) -> SourceName {
+        SourceName::new(self.name.get_ref().as_str()).expect("it has been checked")
+    }
+
+    /// That of its connections, its publication and its lasting slot.
+    pub(crate) fn name_in_database(&self) -> String {
+        format!("inforce_{}", self.name.get_ref())
+    }
+
+    pub(crate) fn tables(&self) -> impl Iterator<Item = &Table> {
+        self.tables.iter().map(Spanned::get_ref)
+    }
+
+    /// Those that it maps, as `type#relation`.
+    pub(crate) fn relations(&self) -> Result<Vec<Name>> {
+        let all =
+            self.tables().map(|it| Name::new(format!("{}#{}", it.object.kind(), it.relation)));
+        Ok(all.collect::<Result<BTreeSet<_>, _>>()?.into_iter().collect())
+    }
+
+    /// What a row gives under each mapping of its table, from one value for each of the layout's columns.
+    pub(crate) fn tuples_of(
+        &self,
+        layout: &Layout,
+        values: &[Option<&str>],
+    ) -> impl Iterator<Item = (&Table, Result<(Key, End)>)> {
+        layout.mappings.iter().filter_map(|(table, places)| {
+            let table = self.tables[*table].get_ref();
+            let values = Vec::from_iter(places.iter().map(|&it| values[it]));
+            Some((table, table.tuple_of(&values).transpose()?))
+        })
+    }
+
     /// Whether some table gives tuples of this relation on this type of object.
     pub(crate) fn maps(&self, relation: &str, object: &str) -> bool {
         let kind = object.split(':').next();
-        let mut tables = self.tables.iter().map(Spanned::get_ref);
-        tables.any(|it| it.relation == relation && Some(it.object.kind()) == kind)
+        self.tables().any(|it| it.relation == relation && Some(it.object.kind()) == kind)
     }
 }
 
@@ -93,21 +132,25 @@ impl Table {
 
     /// The tuple that a row gives, from its values as PostgreSQL prints them. A row with a NULL in
     /// its user or object gives none, and a NULL expiry means never.
-    pub(crate) fn tuple_of(&self, values: &[Option<&str>]) -> Result<Option<(Fact, End)>> {
+    fn tuple_of(&self, values: &[Option<&str>]) -> Result<Option<(Key, End)>> {
         let (ids, expiry) = values.split_at(values.len() - usize::from(self.expires_at.is_some()));
         let Some(ids) = ids.iter().copied().collect::<Option<Vec<_>>>() else { return Ok(None) };
         let (user, object) = ids.split_at(self.user.columns().count());
         let user = self.user.fill(user)?;
         let object = self.object.fill(object)?;
-        Tuple::parse(&user, &self.relation, &object)?;
+        let tuple = Tuple::parse(&user, &self.relation, &object)?;
+        let is_implicit =
+            tuple.user.object == tuple.object && tuple.user.relation == Some(tuple.relation);
+        ensure!(!is_implicit, "it would put {user} in itself");
+        [&user, &object].into_iter().try_for_each(|it| Name::check(it))?;
         let end = match expiry.first().copied().flatten() {
-            None | Some("infinity") => End::Never,
-            Some("-infinity") => End::at(Timestamp::MIN),
+            None | Some("infinity") => End::NEVER,
+            Some("-infinity") => End::at(Timestamp::UNIX_EPOCH),
             // A time can go no further than a day before the end of 9999, which often means never.
-            Some(time) if time.starts_with("9999-12-3") => End::Never,
+            Some(time) if time.starts_with("9999-12-3") => End::NEVER,
             Some(time) => End::at(time.parse().with_context(|| format!("{time} is no expiry"))?),
         };
-        Ok(Some((Fact { user, relation: self.relation.clone(), object }, end)))
+        Ok(Some((Key::new([&user, &self.relation, &object]), end)))
     }
 }
 

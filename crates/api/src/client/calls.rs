@@ -46,6 +46,20 @@ calls! {
     diff_model(request: ModelDiffRequest) = post "/v1/model/diff" -> ModelDiff;
 }
 
+// Sources.
+calls! {
+    /// Returns once a commit of a source's database is in force on every server.
+    wait_for_commit(request: CommitWait) = post "/v1/sources/wait" -> CommitInForce;
+    /// The sources that this client may read or feed.
+    sources() = get "/v1/sources" -> SourceList;
+    /// One page of the tuples that a source owns.
+    source_tuples(query: SourceTuplesQuery) = get "/v1/sources/tuples" -> TuplesPage;
+    /// Which of its relations grant, and which deny.
+    source_relations(query: SourceQuery) = get "/v1/sources/relations" -> SourceRelations;
+    /// Tells a node how far a feed has come, and learns what is waited for there.
+    report_feed(report: FeedReport) = post "/v1/sources/reports" -> FeedQuestion;
+}
+
 // The audit trail, and emergency access.
 calls! {
     /// One page of the audit trail.

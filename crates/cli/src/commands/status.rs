@@ -54,6 +54,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
         .chain(status.sealed.then(|| SEALED.to_owned()))
         .chain(parts)
         .chain(slowest_writes(&status))
+        .chain(sources(&status))
         .chain(missing_servers(&status))
         .chain(older_servers(&status))
         .chain(older_sdks(&status))
@@ -152,6 +153,22 @@ fn slowest_writes(status: &Status) -> Option<String> {
     });
     let heads = ["SLOWEST WRITES", "POSITION", "TOOK", "PHASES", "WAITED FOR"];
     (!slow.is_empty()).then(|| table(heads, rows))
+}
+
+fn sources(status: &Status) -> Option<String> {
+    let seconds = |ms: u64| format!("{:.1} s", ms as f64 / 1e3);
+    let rows = status.sources.iter().map(|it| {
+        [
+            harmless(&it.name),
+            it.heard_ms_ago.map_or("never".to_owned(), |ms| format!("{} ago", seconds(ms))),
+            seconds(it.lag_ms),
+            it.lsn.map_or("comparing".to_owned(), |it| it.to_string()),
+            it.bad_rows.to_string(),
+            harmless(&it.relations.join(",")),
+        ]
+    });
+    let listed = table(["SOURCE", "HEARD", "LAG", "LAST WRITE", "BAD ROWS", "OWNS"], rows);
+    (!status.sources.is_empty()).then(|| listed.to_string())
 }
 
 fn missing_servers(status: &Status) -> Option<String> {

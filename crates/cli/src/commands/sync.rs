@@ -1,4 +1,4 @@
-//! `inforce sync`: where a store differs from the tables of a PostgreSQL database.
+//! `inforce sync`: keeps a store as the tables of a PostgreSQL database are.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -10,28 +10,52 @@ use inforce_sync::{BadRow, Comparison, Difference, Fact, Source};
 use crate::connection::Connection;
 use crate::failure::{BadInput, NOT_VERIFIED};
 use crate::output::{Output, count, harmless, one_line};
+use crate::runtime::block_on;
+use crate::startup::{become_member, told_to_stop};
 
-/// Show where a store differs from the PostgreSQL tables that its tuples come from
+/// Keep a store's tuples as the rows of PostgreSQL's tables are
 ///
-/// The file maps tables to tuples. Exits with 0 if the store agrees with the tables, and with 3 if
-/// it does not or a row cannot become a tuple. The password may be in PGPASSWORD.
+/// The file maps tables to tuples. The command copies the rows, and then follows every commit until
+/// it is stopped. A second one with the same file stands by. The password may be in PGPASSWORD.
 #[derive(clap::Args)]
-#[command(after_help = "Example:
-  inforce sync rota.toml --dry-run --cluster demo")]
+#[command(after_help = "Examples:
+  inforce sync rota.toml --dry-run --cluster demo
+  inforce sync rota.toml --cluster demo")]
 pub(crate) struct Args {
     /// The source: its database, its store and its tables.
     file: PathBuf,
-    /// Change nothing. This release can only compare, so the flag is required.
-    #[arg(long, required = true)]
+    /// Show where the store differs from the tables, and change nothing. Exits with 3 if it does,
+    /// or a row cannot become a tuple.
+    #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
-pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
+pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
     let read = || inforce_files::read_text(&args.file)?.parse::<Source>();
     let source = read().with_context(|| args.file.display().to_string()).context(BadInput)?;
-    let comparison = inforce_sync::compare(&source, &args.connection.client()?).await?;
+    if args.dry_run {
+        return block_on(compare(&source, &args.connection, output));
+    }
+    become_member(output)?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let ended = runtime.block_on(async {
+        let stop = told_to_stop()?;
+        let nodes = args.connection.client()?;
+        args.connection.follow_config_file("sync");
+        tokio::select! {
+            Err(error) = inforce_sync::follow(&source, &nodes) => Err(error),
+            () = stop => Ok(ExitCode::SUCCESS),
+        }
+    });
+    runtime.shutdown_background();
+    ended
+}
+
+async fn compare(source: &Source, connection: &Connection, output: Output) -> Result<ExitCode> {
+    let comparison = inforce_sync::compare(source, &connection.client()?).await?;
     output.show(&comparison, describe(&comparison))?;
     let agrees = comparison.differences.is_empty() && comparison.bad_rows.is_empty();
     Ok(if agrees { ExitCode::SUCCESS } else { NOT_VERIFIED.into() })

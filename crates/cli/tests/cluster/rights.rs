@@ -79,6 +79,8 @@ async fn every_endpoint_needs_a_token_and_a_right_unless_it_is_listed_here() {
             any if FOR_ANY_ADMINISTRATOR.contains(&any) => (401, 200),
             // Its right depends on the body, which is missing here.
             "/v1/break-glass?" if method == Method::POST => (401, 400),
+            // Any administrator may wait for a commit, and the body is missing here too.
+            "/v1/sources/wait?" => (401, 400),
             // It takes only a service account's token.
             "/v1/servers/account-tokens/{number}?" => (401, 401),
             _ => (401, 403),

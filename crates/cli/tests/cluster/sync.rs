@@ -1,6 +1,9 @@
 //! `inforce sync` against a real PostgreSQL.
 
+mod faults;
+mod feed;
 mod postgres;
+mod scene;
 
 use std::fs;
 
@@ -22,8 +25,8 @@ const TABLE: &str =
     "CREATE TABLE shifts (id serial PRIMARY KEY, nurse text, ward int, ends timestamptz);";
 
 /// A cluster with the store `ehr`, whose wards have nurses, visitors and blocks.
-async fn hospital() -> Cluster {
-    let cluster = Cluster::start(0).await;
+async fn hospital(servers: usize) -> Cluster {
+    let cluster = Cluster::start(servers).await;
     let this = json!({"this": {}});
     let users = json!({"directly_related_user_types": [{"type": "user"}]});
     let named = |relation| json!({"computedUserset": {"relation": relation}});
@@ -61,7 +64,7 @@ fn sorted(text: &str) -> Vec<&str> {
 #[tokio::test]
 #[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
 async fn a_dry_run_shows_each_difference_and_changes_nothing() {
-    let cluster = hospital().await;
+    let cluster = hospital(0).await;
     let database = Postgres::start().await;
     database.run(&format!(
         r#"{TABLE} INSERT INTO shifts (nurse, ward, ends) VALUES
@@ -105,7 +108,7 @@ async fn a_dry_run_shows_each_difference_and_changes_nothing() {
 #[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
 async fn a_store_of_several_pages_agrees_with_its_table() {
     const ROWS: usize = 25_000;
-    let cluster = hospital().await;
+    let cluster = hospital(0).await;
     let database = Postgres::start().await;
     database.run(&format!("{TABLE} INSERT INTO shifts (nurse, ward) SELECT 'n' || i, i % 7 FROM generate_series(1, {ROWS}) i"));
     let tuple = |row| json!({"op": "write_tuple", "store": "ehr", "user": format!("user:n{row}"), "relation": "nurse", "object": format!("ward:{}", row % 7)});
@@ -126,7 +129,7 @@ async fn a_store_of_several_pages_agrees_with_its_table() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
 async fn what_cannot_be_read_whole_and_safely_is_an_error() {
-    let cluster = hospital().await;
+    let cluster = hospital(0).await;
     let database = Postgres::start().await;
     database.run(&format!(
         "{TABLE} ALTER TABLE shifts ADD naive timestamp; CREATE ROLE reader LOGIN PASSWORD '{}';

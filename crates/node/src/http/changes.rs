@@ -12,8 +12,8 @@ use axum::extract::State;
 use inforce_api::{Change, ChangesReply, HoldsReceipt, Problem, Rights, WriteReply, WriteRequest};
 use inforce_http::Failures;
 use inforce_index::UsualPriority;
-use inforce_ledger::Outcome;
-use inforce_protocol::{Census, Position, Token};
+use inforce_ledger::{Op, Outcome};
+use inforce_protocol::{Census, Position, Token, Version};
 use inforce_rights::{Need, Refusal};
 use inforce_state::command::FirstSent;
 use serde::{Deserialize, Deserializer};
@@ -146,7 +146,13 @@ impl Api {
         self.admit(caller, Need::Change).await?;
         let writer = self.node.writer.clone();
         let actor = caller.0.clone();
+        let has_sources = self.node.credentials.cluster_version() >= Version::FOURTH;
         Ok(move |request: &WriteRequest| {
+            // V1: a node of release 0.3 could not read the entry.
+            let is_of_source = |it| matches!(Op::from(it), Op::Source { .. });
+            if !has_sources && request.changes.iter().any(is_of_source) {
+                return Err(unavailable("sources need every node and relay to run release 0.4"));
+            }
             // The log refuses a model that does not come alone.
             let model = match &request.changes[..] {
                 [model @ Change::WriteModel { .. }] => Some(model.clone().into()),

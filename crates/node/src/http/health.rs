@@ -25,6 +25,7 @@ pub(super) async fn status(State(api): Shared, caller: Caller) -> Result<Json<St
     let rights = api.admit(&caller, Need::Nothing).await?;
     let mut status = api.survey().await.status.clone();
     status.token_warnings.retain(|it| rights.operate || it.name == caller.0.name);
+    status.sources.retain(|_| rights.read || rights.operate);
     status.stopped_providers.retain(|_| rights.operate);
     status.unidentified_administrators.retain(|_| rights.operate);
     if rights.operate {

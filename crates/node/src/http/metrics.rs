@@ -209,6 +209,15 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
     }
     let help = "Servers that have fallen silent while they may have sessions open";
     scrape.gauge("servers_missing", help, status.missing_servers.len() as u64);
+    let lag = status.sources.iter().map(|it| it.lag_ms).max().unwrap_or(0);
+    let help = "How old a commit of a source's database may be, and not be in force";
+    scrape.seconds("source_lag_seconds", help, Duration::from_millis(lag));
+    let bad_rows = status.sources.iter().fold(0, |sum, it| it.bad_rows.saturating_add(sum));
+    scrape.gauge(
+        "source_bad_rows",
+        "Rows of sources that give no tuple although they should",
+        bad_rows,
+    );
     let outage = status.outage.is_some();
     scrape.gauge("outage", "1 if no server seems able to answer checks", outage.into());
     scrape.gauge("caches_delaying", "Caches that a write waits for", status.delaying.len() as u64);

@@ -42,6 +42,12 @@ static ROUTES: &[(Method, &str)] = &[
     (Method::GET, "/v1/audit"),
     (Method::GET, "/v1/status"),
     (Method::GET, "/v1/whoami"),
+    // These tell only of the sources that the caller may feed.
+    (Method::GET, "/v1/sources"),
+    (Method::GET, "/v1/sources/tuples"),
+    (Method::GET, "/v1/sources/relations"),
+    (Method::POST, "/v1/sources/wait"),
+    (Method::POST, "/v1/sources/reports"),
     // It takes a grant and no right, and an owner may be a clinician too.
     (Method::POST, "/v1/break-glass"),
 ];
@@ -111,6 +117,7 @@ pub(super) fn status_for_owner(whole: Status) -> Status {
         relays: Vec::new(),
         caches: Vec::new(),
         missing_servers: Vec::new(),
+        sources: Vec::new(),
         delaying: Vec::new(),
         slowest_writes: Vec::new(),
         leases: None,

@@ -77,6 +77,7 @@ impl Api {
             relays: self.relay_statuses(),
             caches: listed,
             scopes: Vec::new(),
+            sources: self.sources(),
             missing_servers: self.leases.missing().into_iter().map(|(name, _)| name).collect(),
             delaying: delaying.map(Listed::delay).collect(),
             slowest_writes: self.slow_writes.lock().list(Instant::now()),

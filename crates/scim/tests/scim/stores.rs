@@ -192,3 +192,21 @@ fn the_tuples_on_a_huge_group_are_offboarded_in_parts() {
     assert_eq!(pin.tuples_on("group/staff").count(), 0);
     assert_eq!(pin.tombstones_on("group/staff").count(), 2 * MAX_UNLISTED);
 }
+
+#[test]
+fn a_rename_moves_no_tuple_of_a_source_and_sheds_none_of_its_blocks() {
+    let mut hospital = pharmacy(false);
+    let ana = hospital.create(Kind::User, json!({"userName": "ana"})).unwrap();
+    let night = hospital.group_of("night", ana);
+    hospital.change(tuple("user:ana", "prescriber", "ward:4"));
+    hospital.change(tuple("group:night#member", "prescriber", "ward:4"));
+    let op = inforce_ledger::SourceOp::Claim { store: "s", relations: vec!["ward#prescriber"] };
+    hospital.ledger.follow_sources(Some(&inforce_ledger::Op::Source { source: "rota", op }));
+
+    hospital.rename_to(ana, "userName", "anna");
+    assert_eq!(hospital.duties("anna"), NEITHER);
+    hospital.change(json!({"op": "resume", "subject": "anna"}));
+    assert_eq!(hospital.duties("anna"), VERIFIES);
+    let renaming = json!([{"op": "replace", "path": "displayName", "value": "late"}]);
+    assert!(hospital.patch(night, renaming).unwrap_err().to_string().contains("a source's rows"));
+}

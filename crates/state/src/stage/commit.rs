@@ -128,9 +128,11 @@ impl State {
             // Its key has been forgotten meanwhile.
             return Ok(Decision { reply: Bytes::new(), record: None });
         }
+        let first = Request::first_change_of(encoded);
         let verdict = (self.admit_age(first_sent))
             .and_then(|()| self.admit_again(credential, request.actor, at.unix_ms))
             .and(verdict.unwrap_or(Ok(None)))
+            .map(|it| self.ledger.objection_to_advance(first.as_ref()).or(it))
             .map(|it| it.or_else(|| self.objection_to_repeat(encoded, conclusion.fingerprint)));
         let outcome = match (verdict, first_outcome) {
             (Err(refusal), _) => self.unless_applied(&heading, refusal),
@@ -144,6 +146,7 @@ impl State {
             self.note_for_repeats(encoded, conclusion.fingerprint, outcome, at.position);
         }
         if outcome == Ok(Outcome::Applied) {
+            self.ledger.follow_sources(first.as_ref());
             let has_tuples =
                 matches!(conclusion.judgement, Judgement::Write { has_tuples: true, .. });
             let late =

@@ -1,7 +1,7 @@
 //! Puts a receipt into words: a summary, and a warning for each way in which a write fell short.
 
 use inforce_api::{
-    Because, Change, ChangesReply, Finding, Grant, HoldsReceipt, Miss, Receipt, Unseen,
+    Because, Change, ChangesReply, Finding, Grant, HoldsReceipt, Miss, Receipt, Sourced, Unseen,
     WriteVerdict,
 };
 
@@ -122,10 +122,25 @@ fn of_changes(reply: &ChangesReply, changes: &[Change]) -> Vec<String> {
     };
     warnings.add("not verified: access may remain, or may have been given", unchecked(true));
     warnings.add("its effect on people's access was not checked", unchecked(false));
+    for sourced in receipt.sourced.iter().take(SHOWN) {
+        warnings.add(&of_sourced(sourced), [bare(&sourced.change)].into_iter());
+    }
     for unseen in receipt.unseen.iter().take(SHOWN) {
         warnings.add(&of_unseen(unseen), [bare(&unseen.change)].into_iter());
     }
     warnings.lines
+}
+
+fn of_sourced(Sourced { source, is_locked_out, .. }: &Sourced) -> String {
+    let advice = if *is_locked_out {
+        "the lock-out outlasts that"
+    } else {
+        "delete the rows, or suspend it"
+    };
+    format!(
+        "the source {} still has its tuples, and will bring them back: {advice}",
+        harmless(source)
+    )
 }
 
 fn of_unseen(Unseen { store, supplied, model, .. }: &Unseen) -> String {

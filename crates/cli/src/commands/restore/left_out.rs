@@ -143,7 +143,15 @@ fn write_changes(
     // No server answers between the two parts, since the cluster is held.
     let is_providers = inforce_node::is_providers(&entry);
     let comes_last = |it: &&Change| is_providers && inforce_node::is_repeated_apart(it);
-    let (last, first): (Vec<_>, Vec<_>) = entry.changes.iter().partition(comes_last);
+    // A claim is known by its position, which a repeat does not get. Its feed will claim anew.
+    let is_repeatable = |it: &&Change| {
+        !matches!(
+            it,
+            Change::ClaimSource { .. } | Change::AdvanceSource { .. } | Change::DropSource { .. }
+        )
+    };
+    let (last, first): (Vec<_>, Vec<_>) =
+        entry.changes.iter().filter(is_repeatable).partition(comes_last);
     for request in [first, last].iter().filter(|it| !it.is_empty()) {
         let lines = request.iter().map(serde_json::to_string).collect::<Result<Vec<_>, _>>()?;
         lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;

@@ -286,7 +286,8 @@ async fn no_route_answers_an_owner_otherwise_once_there_are_other_stores_grants_
     let (alone, served) = owner.survey(&target.routes).await;
     let expected = "/ /healthz /metrics /readyz /stores /v1/audit /v1/changes \
         /v1/changes/follow /v1/explain /v1/export /v1/holders /v1/model /v1/model/diff /v1/openapi.json \
-        /v1/permissions /v1/status /v1/stores /v1/tuples /v1/watch /v1/whoami … …/authorization-models \
+        /v1/permissions /v1/sources \
+        /v1/status /v1/stores /v1/tuples /v1/watch /v1/whoami … …/authorization-models \
         …/batch-check …/changes …/check …/expand …/list-objects …/list-users …/read …/streamed-list-objects";
     assert_eq!(Vec::from_iter(served).join(" "), expected);
 

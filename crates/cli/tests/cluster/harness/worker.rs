@@ -42,6 +42,11 @@ impl Worker {
         Self::start(inforce("check --stdin --cache").arg(cache))
     }
 
+    /// One whose checks are a user, a relation and an object of this store.
+    pub(crate) fn in_store(cache: &Path, store: &str) -> Self {
+        Self::start(inforce(&format!("check --stdin --store {store} --cache")).arg(cache))
+    }
+
     /// One that asks the agent at `url` when that region refuses.
     pub(crate) fn with_fallback(cache: &Path, url: &str) -> Self {
         Self::start(inforce(&format!("check --stdin --fallback {url} --cache")).arg(cache))

@@ -1,5 +1,6 @@
 //! A PostgreSQL of the test's own, on loopback, with TLS and SCRAM.
 
+use std::cell::RefCell;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
@@ -9,6 +10,7 @@ use std::process::{Child, Command};
 use inforce_local::Port;
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tempfile::TempDir;
+use tokio_postgres::{Client, Error, NoTls};
 
 use crate::harness::eventually;
 
@@ -18,7 +20,7 @@ pub(super) const PASSWORD: &str = "the-tests-own";
 const NOBODY: u32 = 65_534;
 
 pub(super) struct Postgres {
-    server: Child,
+    server: RefCell<Option<Child>>,
     port: Port,
     home: TempDir,
 }
@@ -40,18 +42,60 @@ impl Postgres {
             fs::set_permissions(&path, Permissions::from_mode(0o600)).unwrap();
             own(&path);
         }
+        let mut postgres = Self { server: None.into(), port: Port::any().unwrap(), home };
+        postgres.start_afresh().await;
+        postgres
+    }
+
+    /// Puts an empty database in its place.
+    pub(super) async fn start_afresh(&mut self) {
+        self.stop();
+        _ = fs::remove_dir_all(self.home.path().join("data"));
         let initdb = "initdb data --username=postgres --pwfile=password --auth=scram-sha-256 --no-sync --encoding=UTF8 --locale=C";
-        let ran = command(initdb, home.path()).output().unwrap();
+        let ran = command(initdb, self.home.path()).output().unwrap();
         assert!(ran.status.success(), "{ran:?}");
-        let port = Port::any().unwrap();
-        let number = port.address().port();
+        self.serve().await;
+    }
+
+    async fn serve(&self) {
+        let number = self.port.address().port();
         let line = format!(
             "postgres -D data -h 127.0.0.1 -p {number} --unix_socket_directories= --fsync=off \
-             --ssl=on --ssl_cert_file=../cert.pem --ssl_key_file=../key.pem --log_min_messages=fatal"
+             --ssl=on --ssl_cert_file=../cert.pem --ssl_key_file=../key.pem --log_min_messages=panic \
+             --wal_level=logical --synchronous_commit=local"
         );
-        let postgres = Self { server: command(&line, home.path()).spawn().unwrap(), port, home };
-        eventually("PostgreSQL answers", async || postgres.try_run("SELECT").is_ok()).await;
-        postgres
+        self.server.replace(Some(command(&line, self.home.path()).spawn().unwrap()));
+        eventually("PostgreSQL answers", async || self.try_run("SELECT").is_ok()).await;
+    }
+
+    /// Ends every process with no checkpoint, and starts it again.
+    pub(super) async fn crash(&self) {
+        self.stop();
+        self.serve().await;
+    }
+
+    fn stop(&self) {
+        self.signal_all(Signal::CONT);
+        if let Some(mut server) = self.server.take() {
+            _ = kill_process(Pid::from_child(&server), Signal::QUIT);
+            _ = server.wait();
+        }
+    }
+
+    /// Signals the server, and then the children that it has.
+    pub(super) fn signal_all(&self, signal: Signal) {
+        let Some(id) = self.server.borrow().as_ref().map(Child::id) else { return };
+        let send = |id: &str| Pid::from_raw(id.parse().unwrap()).map(|it| kill_process(it, signal));
+        send(&id.to_string());
+        let children = fs::read_to_string(format!("/proc/{id}/task/{id}/children"));
+        children.unwrap_or_default().split_whitespace().for_each(|it| _ = send(it));
+    }
+
+    pub(super) async fn connect(&self) -> Result<Client, Error> {
+        let address = format!("{} password={PASSWORD}", self.address());
+        let (client, connection) = tokio_postgres::connect(&address, NoTls).await?;
+        tokio::spawn(connection);
+        Ok(client)
     }
 
     /// Its connection string, without the password.
@@ -63,22 +107,23 @@ impl Postgres {
         self.home.path().join("cert.pem")
     }
 
-    pub(super) fn run(&self, statements: &str) {
-        self.try_run(statements).unwrap();
+    /// Returns what they print.
+    pub(super) fn run(&self, statements: &str) -> String {
+        self.try_run(statements).unwrap()
     }
 
-    fn try_run(&self, statements: &str) -> Result<(), String> {
+    fn try_run(&self, statements: &str) -> Result<String, String> {
         let mut psql = Command::new("psql");
-        psql.args(["--no-psqlrc", "--command", statements, &self.address()]);
+        psql.args(["--no-psqlrc", "-At", "--command", statements, &self.address()]);
         let ran = psql.env("PGPASSWORD", PASSWORD).output().unwrap();
-        ran.status.success().then_some(()).ok_or_else(|| format!("{ran:?}"))
+        let printed = String::from_utf8_lossy(&ran.stdout).trim().to_owned();
+        ran.status.success().then_some(printed).ok_or_else(|| format!("{ran:?}"))
     }
 }
 
 impl Drop for Postgres {
     fn drop(&mut self) {
-        _ = kill_process(Pid::from_child(&self.server), Signal::INT);
-        _ = self.server.wait();
+        self.stop();
     }
 }
 

@@ -1,0 +1,203 @@
+//! Sources: databases whose tables decide some relations of a store, through `inforce sync`.
+
+use std::fmt;
+use std::str::FromStr;
+
+use inforce_protocol::{Position, Token};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Name, SourceName, Ulid};
+
+/// The most relations that one source may own.
+pub const MAX_SOURCE_RELATIONS: usize = 100;
+
+/// A place in PostgreSQL's write-ahead log, spelled as PostgreSQL does, such as `16/B374D848`.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+#[serde(try_from = "String", into = "String")]
+#[schema(value_type = String, pattern = "^[0-9A-Fa-f]{1,8}/[0-9A-Fa-f]{1,8}$")]
+pub struct Lsn(pub u64);
+
+/// A text that is no [`Lsn`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("an LSN is spelled like 16/B374D848, as `SELECT pg_current_wal_insert_lsn()` gives it")]
+pub struct BadLsn;
+
+impl FromStr for Lsn {
+    type Err = BadLsn;
+
+    fn from_str(text: &str) -> Result<Self, BadLsn> {
+        let half = |it: &str| {
+            let is_plain = it.len() <= 8 && it.bytes().all(|it| it.is_ascii_hexdigit());
+            u64::from_str_radix(it, 16).ok().filter(|_| is_plain).ok_or(BadLsn)
+        };
+        let (high, low) = text.split_once('/').ok_or(BadLsn)?;
+        Ok(Self(half(high)? << 32 | half(low)?))
+    }
+}
+
+impl TryFrom<String> for Lsn {
+    type Error = BadLsn;
+
+    fn try_from(text: String) -> Result<Self, BadLsn> {
+        text.parse()
+    }
+}
+
+impl From<Lsn> for String {
+    fn from(lsn: Lsn) -> Self {
+        lsn.to_string()
+    }
+}
+
+impl fmt::Display for Lsn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:X}/{:X}", self.0 >> 32, self.0 as u32)
+    }
+}
+
+/// A source, and how one node sees its feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SourceStatus {
+    /// Its name.
+    pub name: SourceName,
+    /// The store that it writes to.
+    pub store: Ulid,
+    /// Those that it owns, as `type#relation`.
+    pub relations: Vec<Name>,
+    /// The position of the `claim_source` of the one feed that may write.
+    pub claim: Position,
+    /// That of its last write. It is absent until that feed has compared the store with the tables.
+    pub lsn: Option<Lsn>,
+    /// How long ago that feed last spoke to this node, if it has.
+    pub heard_ms_ago: Option<u64>,
+    /// Every commit that is older than this is in force. It grows while the feed is silent.
+    pub lag_ms: u64,
+    /// The rows that give no tuple although they should. The feed's log names them.
+    pub bad_rows: u64,
+}
+
+/// `GET /v1/sources`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SourceList {
+    /// By name.
+    pub sources: Vec<SourceStatus>,
+}
+
+/// `GET /v1/sources/tuples`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SourceTuplesQuery {
+    /// Its name.
+    pub source: SourceName,
+    /// List the tombstones, in place of the live tuples.
+    #[serde(default)]
+    pub tombstones: bool,
+    /// The `next` of the page before.
+    pub after: Option<String>,
+}
+
+/// `GET /v1/sources/relations`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct SourceQuery {
+    /// Its name.
+    pub source: SourceName,
+}
+
+/// What the tuples of a source's relations can do. Each is spelled `type#relation`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SourceRelations {
+    /// Those whose tuples can give somebody access.
+    pub can_grant: Vec<Name>,
+    /// Those whose tuples can take it away, as a block does.
+    pub can_deny: Vec<Name>,
+}
+
+/// `POST /v1/sources/wait`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CommitWait {
+    /// The source's name.
+    pub source: SourceName,
+    /// What `SELECT pg_current_wal_insert_lsn()` gave after the commit. Without it, the wait is for
+    /// all that the database had committed before the call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lsn: Option<Lsn>,
+}
+
+/// Every commit up to `lsn` is in force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CommitInForce {
+    /// No less than was asked for.
+    pub lsn: Lsn,
+    /// What a check can demand with `at_least`.
+    #[schema(value_type = String)]
+    pub token: Token,
+    /// The source's rows that give no tuple although they should, whichever commit wrote them.
+    pub bad_rows: u64,
+}
+
+/// `POST /v1/sources/reports`: what a feed tells each node, at least every second.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FeedReport {
+    /// The source's name.
+    pub source: SourceName,
+    /// The position of this feed's `claim_source`.
+    pub claim: Position,
+    /// Every commit that is older than this is in force. It is absent until the feed has caught up.
+    pub lag_ms: Option<u64>,
+    /// The rows that give no tuple although they should.
+    pub bad_rows: u64,
+    /// The answer to the question in this node's last reply.
+    pub answer: Option<FeedAnswer>,
+}
+
+/// What a feed has found since it was asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FeedAnswer {
+    /// That of the question.
+    pub round: u64,
+    /// Up to the question's `lsn`, or to the end of the database's log if that comes first.
+    pub in_force: CommitInForce,
+}
+
+/// A node's reply to a report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FeedQuestion {
+    /// Names this question.
+    pub round: u64,
+    /// The furthest that anybody waits for at this node. It is absent if nobody does.
+    pub lsn: Option<Lsn>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_lsn_is_spelled_as_postgresql_does() {
+        assert_eq!("16/b374D848".parse(), Ok(Lsn(0x16_B374_D848)));
+        assert_eq!(Lsn(0x1_0000_00A0).to_string(), "1/A0");
+        for wrong in ["", "16", "/1", "1/", "+1/1", "1/100000000", "1/2/3", "0x1/1"] {
+            assert_eq!(wrong.parse::<Lsn>(), Err(BadLsn), "{wrong}");
+        }
+    }
+}

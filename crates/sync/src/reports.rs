@@ -1,0 +1,176 @@
+//! Tells each node how the feed is doing, and answers the waits for commits that it has there.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use inforce_api::client::Client;
+use inforce_api::{
+    CommitInForce, FeedAnswer, FeedQuestion, FeedReport, Lsn, ProblemKind, SourceName,
+};
+use inforce_protocol::Position;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::Statement;
+
+use crate::catalog::{FINGERPRINT, Layout};
+use crate::database::{Connection, TIMEOUT};
+use crate::source::Source;
+
+/// How often the feed measures its lag and looks at the catalog, and reports at least.
+const BEAT: Duration = Duration::from_millis(500);
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A commit of its own has the database flush its log, and the stream only has what is flushed.
+const FLUSH: &str = "SELECT pg_logical_emit_message(true, 'inforce', '')";
+
+/// How far the feed has come, once it has compared the store with the tables.
+pub(crate) type Progress = Option<CommitInForce>;
+
+/// Finds out whether all that the database has committed is in force.
+pub(crate) struct Probe {
+    database: Connection,
+    statement: Statement,
+    tables: Vec<String>,
+    columns: Vec<String>,
+    publication: String,
+    /// That of the catalog when the feed began.
+    fingerprint: Option<String>,
+    progress: watch::Receiver<Progress>,
+    /// Every commit from before this moment is in force.
+    as_of: Mutex<Option<Instant>>,
+}
+
+impl Probe {
+    /// The `layouts` must be read again afterwards, to be sure that they fit its fingerprint.
+    pub(crate) async fn new(
+        source: &Source,
+        layouts: &[Layout],
+        database: Connection,
+        progress: watch::Receiver<Progress>,
+    ) -> Result<Self> {
+        // Planning it anew each time would take longer than running it.
+        database.batch_execute("SET plan_cache_mode = force_generic_plan; SET jit = off").await?;
+        let query = format!(
+            "SELECT pg_current_wal_flush_lsn()::text, pg_current_wal_insert_lsn()::text, {FINGERPRINT}"
+        );
+        let mut probe = Self {
+            statement: database.prepare(&query).await?,
+            database,
+            tables: source.tables().map(|it| it.name.clone()).collect(),
+            columns: layouts.iter().flat_map(|it| &it.columns).map(|it| it.name.clone()).collect(),
+            publication: source.name_in_database(),
+            fingerprint: None,
+            progress,
+            as_of: None.into(),
+        };
+        probe.fingerprint = probe.ask().await?.get(2);
+        Ok(probe)
+    }
+
+    async fn ask(&self) -> Result<tokio_postgres::Row> {
+        let Self { database, statement, tables, columns, publication, .. } = self;
+        let row =
+            timeout(TIMEOUT, database.query_one(statement, &[tables, columns, publication])).await;
+        Ok(row.context("PostgreSQL does not answer")??)
+    }
+
+    /// The place `wanted`, or the end of the log if that comes first, and whether it is flushed.
+    /// It fails if rows may have changed with no word in the stream.
+    async fn look(&self, wanted: Lsn) -> Result<(Lsn, bool)> {
+        let row = self.ask().await?;
+        ensure!(
+            self.fingerprint == row.get(2),
+            "a mapped table or the publication has been altered"
+        );
+        let target = wanted.min(row.get::<_, &str>(1).parse()?);
+        Ok((target, target <= row.get::<_, &str>(0).parse()?))
+    }
+
+    async fn flush(&self) -> Result<()> {
+        Ok(timeout(TIMEOUT, self.database.batch_execute(FLUSH))
+            .await
+            .context("PostgreSQL does not answer")??)
+    }
+
+    /// The same place, which the stream is then sure to reach.
+    pub(crate) async fn reachable(&self, wanted: Lsn) -> Result<Lsn> {
+        let (target, is_flushed) = self.look(wanted).await?;
+        if !is_flushed {
+            self.flush().await?;
+        }
+        Ok(target)
+    }
+
+    async fn until_in_force(&self, lsn: Lsn) -> Result<CommitInForce> {
+        let mut progress = self.progress.clone();
+        let reached = *progress.wait_for(|it| it.is_some_and(|it| it.lsn >= lsn)).await?;
+        // No more than was asked for: a later commit may have altered a table, unseen so far.
+        Ok(CommitInForce { lsn, ..reached.expect("it has been waited for") })
+    }
+
+    /// Measures the lag until the catalog changes, or the database fails.
+    pub(crate) async fn keep_measuring(&self) -> Result<()> {
+        loop {
+            let began = Instant::now();
+            let (end, is_flushed) = self.look(Lsn(u64::MAX)).await?;
+            // The database soon does that by itself, unless a transaction is left open.
+            if timeout(BEAT, self.until_in_force(end)).await.is_err() && !is_flushed {
+                self.flush().await?;
+            }
+            self.until_in_force(end).await?;
+            *self.as_of.lock() = Some(began);
+            sleep(BEAT.saturating_sub(began.elapsed())).await;
+        }
+    }
+}
+
+/// Reports to one `node`, until that says that this feed's `claim` no longer counts.
+pub(crate) async fn keep_reporting(
+    node: Client,
+    source: SourceName,
+    claim: Position,
+    probe: Arc<Probe>,
+) -> Result<()> {
+    let node = node.with_timeout(REPORT_TIMEOUT);
+    let find = async |round, lsn| {
+        let in_force = probe.until_in_force(probe.reachable(lsn).await?).await?;
+        anyhow::Ok(FeedAnswer { round, in_force })
+    };
+    let mut pending: Option<Pin<Box<_>>> = None;
+    let mut answer = None;
+    loop {
+        if let Some(finding) = &mut pending
+            && let Ok(found) = timeout(BEAT, finding).await
+        {
+            answer = Some(found?);
+            pending = None;
+        }
+        let lag_ms = probe.as_of.lock().map(|it| it.elapsed().as_millis() as u64);
+        let bad_rows = probe.progress.borrow().map_or(0, |it| it.bad_rows);
+        let report =
+            FeedReport { source: source.clone(), claim, lag_ms, bad_rows, answer: answer.take() };
+        match node.report_feed(&report).await {
+            Ok(FeedQuestion { round, lsn: Some(lsn) }) if pending.is_none() => {
+                pending = Some(Box::pin(find(round, lsn)))
+            }
+            Ok(_) => {}
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    Some(ProblemKind::Conflict | ProblemKind::Gone | ProblemKind::NotFound)
+                ) =>
+            {
+                return Err(error.into());
+            }
+            Err(error) => {
+                tracing::warn!("cannot report to {}: {error}", node.urls()[0]);
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+}
