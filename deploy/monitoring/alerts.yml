@@ -84,6 +84,21 @@ groups:
           summary: "A server has fallen silent while it may have sessions open, so no removal is verified."
           runbook: a-session-that-may-be-open
 
+      # A node that the feed cannot reach sees it as silent, so the best view counts.
+      - alert: InforceSourceBehind
+        expr: min(inforce_source_lag_seconds) > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "A feed is silent or behind, so revocations in its database are not in force."
+          runbook: a-source-is-behind
+
+      - alert: InforceSourceBadRows
+        expr: max(inforce_source_bad_rows) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Some rows of a source give no tuple. If one is a block, it blocks nobody."
+          runbook: a-source-is-behind
+
       - alert: InforceSessionLeftOpen
         expr: sum(increase(inforce_writes_with_open_holds_total[10m])) > 0
         labels: {severity: warning}

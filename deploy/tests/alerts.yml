@@ -294,6 +294,22 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{alertname="InforceServerMissing"}', value: 1}]
 
+  - name: a feed is cut off from one node, and then falls silent with a bad row
+    interval: 1m
+    input_series:
+      - {series: 'inforce_source_lag_seconds{instance="1"}', values: 0+60x20}
+      - {series: 'inforce_source_lag_seconds{instance="2"}', values: 1x9 61+60x10}
+      - {series: inforce_source_bad_rows, values: 0x7 1x12}
+    promql_expr_test:
+      - expr: &sources count by (alertname) (ALERTS{alertname=~"InforceSource.*", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: []
+      - expr: *sources
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="InforceSourceBehind"}', value: 1}
+          - {labels: '{alertname="InforceSourceBadRows"}', value: 1}
+
   - name: the state grows past three quarters of its ceiling
     interval: 1m
     input_series:
