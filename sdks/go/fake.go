@@ -84,6 +84,9 @@ func (f *Fake) Advance(by time.Duration) error {
 }
 
 func (f *Fake) deliver(_ context.Context, write write) (receipt Receipt, _ *Error) {
+	if write.commit != nil {
+		return Receipt{}, &Error{Kind: ErrNotApplied, Reason: "not_found", Message: "a fake follows no database"}
+	}
 	defer runtime.KeepAlive(f)
 	var pinner runtime.Pinner
 	defer pinner.Unpin()

@@ -88,6 +88,8 @@ func run(words []string) string {
 	case "write":
 		config := inforce.AdminConfig{Timeout: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
 		return write(config, words[4], words[5:])
+	case "commit":
+		return commit(inforce.AdminConfig{Token: words[1], URLs: strings.Split(words[2], ",")}, words[3], words[4])
 	case "burst":
 		config := inforce.AdminConfig{Timeout: milliseconds(words[1]), Token: words[2], URLs: strings.Split(words[3], ",")}
 		return burst(config, number(words[4]), number(words[5]), number(words[6]), words[7])
@@ -182,6 +184,18 @@ func write(config inforce.AdminConfig, id string, words []string) string {
 		return failure(err)
 	}
 	return fmt.Sprintf("in_force %d %s %s", receipt.Position, receipt.Token, receipt.Created)
+}
+
+func commit(config inforce.AdminConfig, source, lsn string) string {
+	admin, err := newAdmin(config)
+	if err != nil {
+		return failure(err)
+	}
+	done, err := admin.WaitForCommit(context.Background(), source, lsn)
+	if err != nil {
+		return failure(err)
+	}
+	return fmt.Sprintf("%s %s %d", done.LSN, done.Token, done.BadRows)
 }
 
 func burst(config inforce.AdminConfig, clients, atOnce, count int, prefix string) string {

@@ -96,6 +96,7 @@ final class Driver {
         case "session" -> Sessions.state(words.get(1));
         case "release" -> Sessions.release(words.get(1));
         case "write" -> write(words);
+        case "commit" -> commit(words);
         case "burst" -> burst(words);
         case "receipt" -> receipt(words);
         case "fake" -> control(words);
@@ -148,6 +149,12 @@ final class Driver {
     Receipt receipt = admin.write(id, "conformance", made, Safeguard.values());
     String created = receipt.created() == null ? "" : receipt.created();
     return "in_force " + receipt.position() + " " + receipt.token() + " " + created;
+  }
+
+  String commit(List<String> words) throws InterruptedException {
+    var admin = admin(words.get(2), words.get(1), Duration.ofSeconds(30));
+    var done = admin.waitForCommit(words.get(3), words.get(4).isEmpty() ? null : words.get(4));
+    return done.lsn() + " " + done.token() + " " + done.badRows();
   }
 
   String burst(List<String> words) throws InterruptedException {

@@ -97,6 +97,12 @@ const commands = {
     return `in_force ${receipt.position} ${receipt.token} ${receipt.created ?? ""}`;
   },
 
+  async commit(bearer, urls, source, lsn) {
+    const admin = urls === "fake" ? fake.admin : new Admin(urls.split(","), bearer);
+    const commit = await admin.waitForCommit(source, lsn || undefined);
+    return `${commit.lsn} ${commit.token} ${commit.badRows}`;
+  },
+
   async burst(timeout, bearer, urls, clients, atOnce, count, prefix) {
     const connect = () => new Admin(urls.split(","), bearer, { timeoutMs: Number(timeout) });
     const admins = Array.from({ length: Number(clients) }, connect);

@@ -190,6 +190,11 @@ def write(timeout_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
     return f"in_force {receipt.position} {receipt.token} {receipt.created or ''}"
 
 
+def commit(bearer: str, urls: str, source: str, lsn: str) -> str:
+    done = admin(urls, bearer, 30).wait_for_commit(source, lsn or None)
+    return f"{done.lsn} {done.token} {done.bad_rows}"
+
+
 def burst(
     timeout_ms: str, bearer: str, urls: str, clients: str, at_once: str, count: str, prefix: str
 ) -> str:
@@ -322,6 +327,7 @@ COMMANDS: dict[str, Callable[..., str]] = {
     "session": session,
     "release": release,
     "write": write,
+    "commit": commit,
     "burst": burst,
     "receipt": receipt,
     "threads": threads,

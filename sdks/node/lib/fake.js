@@ -4,6 +4,7 @@
 const { receipt, request } = require("./admin.js");
 const { Cache, orThrow } = require("./cache.js");
 const change = require("./change.js");
+const { WriteError } = require("./errors.js");
 const { FakeKeeper } = require("./fake-holds.js");
 const native = require("./inforce.node");
 
@@ -13,6 +14,7 @@ class Fake {
   cache = new Cache(native.fakeCache(this.#handle), this.#keeper);
   admin = {
     write: async (changes, options) => conclude(this.#post(changes, options), await this.#keeper.endInTime(this.#keeper.sift())),
+    waitForCommit: () => Promise.reject(new WriteError("a fake follows no database", "not_found", "not_applied")),
   };
 
   grant(subject, action, resource) {

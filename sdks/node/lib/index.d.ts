@@ -393,6 +393,12 @@ export class Admin {
   constructor(urls: readonly string[], token: string, options?: { timeoutMs?: number });
   /** Makes the changes at one position, and resolves once they are in force everywhere. */
   write(changes: readonly Change[], options?: WriteOptions): Promise<Receipt>;
+  /**
+   * Resolves once a commit of a database that `inforce sync` follows is in force everywhere. `lsn` is what
+   * `SELECT pg_current_wal_insert_lsn()` gave after it. Without one, this waits for all that has committed
+   * so far. `badRows` counts the source's rows that give no tuple although they should.
+   */
+  waitForCommit(source: string, lsn?: string): Promise<{ readonly lsn: string; readonly token: string; readonly badRows: number }>;
 }
 
 /** For unit tests: an empty cluster of its own, with the real evaluator. It needs no agent. */

@@ -13,12 +13,13 @@ from inforce._fake import Fake
 from inforce._hold import Hold
 from inforce._native import Decision, flush
 from inforce._plan import Field, Link, Parent, Plan, Sql
-from inforce._receipt import Covered, Finding, Holds, Receipt
+from inforce._receipt import Commit, Covered, Finding, Holds, Receipt
 
 __all__ = [
     "Admin",
     "BadArgument",
     "Cache",
+    "Commit",
     "Covered",
     "Decision",
     "Denied",

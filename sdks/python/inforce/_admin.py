@@ -14,10 +14,10 @@ from ipaddress import ip_address
 from typing import Literal
 from urllib.parse import SplitResult, urlsplit
 
-from inforce._delivery import Delivery, Result, Write
+from inforce._delivery import WAIT, Delivery, Result, Write
 from inforce._errors import BadArgument, WriteError
 from inforce._loop import Handover, carrier
-from inforce._receipt import Receipt
+from inforce._receipt import Commit, Receipt
 from inforce._truth import must_await
 from inforce.change import Change
 
@@ -55,6 +55,22 @@ class _Request:
             result.id = self._id
         if isinstance(result, Exception):
             raise result
+        assert isinstance(result, Receipt)
+        return result
+
+
+class _Wait:
+    def __init__(self, source: str, lsn: str | None) -> None:
+        self.body = json.dumps({"source": source, "lsn": lsn}).encode()
+
+    def write(self, timeout: float, on_end: Callable[[Result], None]) -> Write:
+        # However the wait fails, the commit may be in force.
+        return Write(self.body, time.monotonic() + timeout, True, on_end, WAIT)
+
+    def commit(self, result: Result) -> Commit:
+        if isinstance(result, Exception):
+            raise result
+        assert isinstance(result, Commit)
         return result
 
 
@@ -119,7 +135,22 @@ class Admin:
         request = _Request(changes, id, reason, refuse, waive, dry_run)
         return request.receipt(await self._deliver_async(request))
 
-    def _deliver(self, request: _Request) -> Result:
+    def wait_for_commit(self, source: str, lsn: str | None = None) -> Commit:
+        """Returns once a commit of a database that `inforce sync` follows is in force everywhere.
+
+        `lsn` is what `SELECT pg_current_wal_insert_lsn()` gave after the commit. Without it, this
+        waits for all that has committed so far. After a `WriteError` the commit stands: wait again.
+        """
+        wait = _Wait(source, lsn)
+        return wait.commit(self._deliver(wait))
+
+    @must_await
+    async def wait_for_commit_async(self, source: str, lsn: str | None = None) -> Commit:
+        """`wait_for_commit`, for an event loop."""
+        wait = _Wait(source, lsn)
+        return wait.commit(await self._deliver_async(wait))
+
+    def _deliver(self, request: _Request | _Wait) -> Result:
         result: Handover[Result] = Handover()
         write = request.write(self._timeout, result.put)
         if sys.is_finalizing():
@@ -132,7 +163,7 @@ class Admin:
             # The caller may have been interrupted.
             write.withdraw()
 
-    async def _deliver_async(self, request: _Request) -> Result:
+    async def _deliver_async(self, request: _Request | _Wait) -> Result:
         own = carrier()
         ended: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
 

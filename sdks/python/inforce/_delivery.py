@@ -22,7 +22,7 @@ from inforce._connections import Connections
 from inforce._errors import WriteError
 from inforce._http import Connection, Head
 from inforce._liveness import PROBE_AFTER, Liveness, Upload
-from inforce._receipt import Receipt, read_receipt
+from inforce._receipt import Commit, Receipt, read_commit, read_receipt
 
 # One attempt's timeout, since a write may wait 2 s for a lease to run out. Each round of the
 # nodes adds as much again, so that a huge batch gets through in the end.
@@ -57,8 +57,10 @@ SETTLING = {
     "invalid_model",
 }
 
+CHANGES = "/v1/changes"
+WAIT = "/v1/sources/wait"
 
-Result = Receipt | Exception
+Result = Receipt | Commit | Exception
 
 
 @dataclass(slots=True, eq=False)
@@ -68,6 +70,7 @@ class Write:
     in_doubt: bool
     # It is called once, on the loop's thread.
     on_end: Callable[[Result], None]
+    path: str = CHANGES
     # Whether a token has been taken for the next attempt already.
     has_token: bool = False
     waited_for_token: bool = False
@@ -187,7 +190,7 @@ class Delivery:
         self._admit()
         write.on_end(result)
 
-    async def _retry(self, write: Write) -> Receipt:
+    async def _retry(self, write: Write) -> Receipt | Commit:
         attempts = itertools.count()
         while True:
             attempt = next(attempts)
@@ -267,7 +270,7 @@ class Delivery:
         if hedges and time.monotonic() >= attempt.began_at + PROBE_AFTER:
             attempt.liveness.check()
 
-    async def _attempt(self, turn: int, write: Write, timeout: float) -> Receipt:
+    async def _attempt(self, turn: int, write: Write, timeout: float) -> Receipt | Commit:
         node = self._node(turn)
         upload = Upload(len(write.body), node.answers)
         liveness = self._liveness[turn % len(self._nodes)]
@@ -285,7 +288,7 @@ class Delivery:
             self._attempts.pop(attempt, None)
             upload.close()
 
-    async def _send(self, attempt: _Attempt) -> Receipt:
+    async def _send(self, attempt: _Attempt) -> Receipt | Commit:
         connection = await attempt.node.take()
         try:
             head = await self._post(attempt, connection)
@@ -298,14 +301,14 @@ class Delivery:
         else:
             connection.close()
         if head.status == 200:
-            return read_receipt(reply)
+            return read_commit(reply) if attempt.write.path == WAIT else read_receipt(reply)
         raise WriteError(reply["detail"], reply["type"], reply["outcome"])
 
     async def _post(self, attempt: _Attempt, connection: Connection) -> Head:
         """The age is read once there is a connection, for the machine may have slept meanwhile."""
         write = attempt.write
         own = {"Content-Length": str(len(write.body)), AGE_HEADER: str(write.age())}
-        request = attempt.node.head("POST", "/v1/changes", self._headers | own) + write.body
+        request = attempt.node.head("POST", write.path, self._headers | own) + write.body
         attempt.may_have_arrived = True
         await connection.send(request)
         head = await connection.read_head()

@@ -5,7 +5,7 @@ import json
 from datetime import timedelta
 
 from inforce import change
-from inforce._admin import Admin, _Request
+from inforce._admin import Admin, _Request, _Wait
 from inforce._cache import Cache
 from inforce._delivery import Result
 from inforce._errors import WriteError
@@ -52,7 +52,9 @@ class _FakeAdmin(Admin):
         self._handle = handle
         self._keeper = keeper
 
-    def _deliver(self, request: _Request) -> Result:
+    def _deliver(self, request: _Request | _Wait) -> Result:
+        if isinstance(request, _Wait):
+            return WriteError("a fake follows no database", "not_found", "not_applied")
         reply, holds = self._keeper.apply(lambda: json.loads(self._handle.post(request.body)))
         if "outcome" in reply:
             return WriteError(reply["detail"], reply["type"], reply["outcome"])
@@ -62,7 +64,7 @@ class _FakeAdmin(Admin):
             reply["verdict"] = "unverified"
         return read_receipt(reply)
 
-    async def _deliver_async(self, request: _Request) -> Result:
+    async def _deliver_async(self, request: _Request | _Wait) -> Result:
         if not self._keeper.has_holds():
             return self._deliver(request)
         # Their sessions may need the event loop in order to close.

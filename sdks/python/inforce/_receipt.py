@@ -96,5 +96,20 @@ def read_receipt(reply: dict[str, Any]) -> Receipt:
     return Receipt(**known)
 
 
+@dataclass(frozen=True)
+class Commit:
+    """Every commit of a source's database up to `lsn` is in force."""
+
+    lsn: str
+    token: str
+    """What a check can demand with `at_least`."""
+    bad_rows: int
+    """The source's rows that give no tuple although they should, whichever commit wrote them."""
+
+
+def read_commit(reply: dict[str, Any]) -> Commit:
+    return Commit(**_known(Commit, reply))
+
+
 def _known(kind: type, reply: dict[str, Any]) -> dict[str, Any]:
     return {field.name: reply[field.name] for field in fields(kind) if field.name in reply}

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpResponse.BodySubscriber;
@@ -31,6 +32,11 @@ final class Attempt {
     String[] headers();
 
     byte[] body();
+
+    /** Where it goes, given its node's URL. */
+    default URI target(URI url) {
+      return url;
+    }
   }
 
   record Response(ResponseInfo head, String body) {}
@@ -104,7 +110,7 @@ final class Attempt {
     }
     liveness.progressed();
     try {
-      var request = HttpRequest.newBuilder(node.url()).POST(new Body(message.body()));
+      var request = HttpRequest.newBuilder(message.target(node.url())).POST(new Body(message.body()));
       var pending = node.http().sendAsync(request.headers(message.headers()).build(), this::read);
       pending.exceptionally(this::fail);
       exchange.complete(pending);
