@@ -3,7 +3,9 @@
     INFORCE_CACHE=/dev/shm/inforce/cache gunicorn app:app
 
 It must stand behind a proxy that signs people in, and names them in the header Remote-User.
-DATABASE_URL names its database, which by default is the file records.db.
+DATABASE_URL names its database. If that is PostgreSQL, `inforce sync charts.toml` must follow it,
+and INFORCE_URL and INFORCE_TOKEN let the application wait for that. Nothing can follow the
+default, which is the file records.db, so each check then brings its chart's ward.
 """
 
 import json
@@ -44,6 +46,9 @@ database = create_engine(os.environ.get("DATABASE_URL", "sqlite:///records.db"))
 Base.metadata.create_all(database)
 # Workers must not inherit a connection. They can all share the cache's handle.
 database.dispose()
+is_followed = database.dialect.name == "postgresql"
+if is_followed:
+    admin = inforce.Admin(os.environ["INFORCE_URL"].split(","), os.environ["INFORCE_TOKEN"])
 ehr = inforce.Cache.open(os.environ["INFORCE_CACHE"]).store("ehr")
 
 
@@ -58,6 +63,18 @@ def permitted(action: str) -> ColumnElement[bool]:
     plan = g.ehr.plan(user(), action, "chart", columns={"ward": Link("ward")})
     condition: ColumnElement[bool] = plan.sqlalchemy(id=Chart.id, ward=Chart.ward)
     return condition
+
+
+def links(chart: Chart) -> dict[str, str]:
+    return {} if is_followed else {"ward": f"ward:{chart.ward}"}
+
+
+def put_in_force() -> None:
+    """Returns once all that has committed is in force on every server."""
+    if is_followed:
+        with database.connect() as connection:
+            lsn = connection.exec_driver_sql("SELECT pg_current_wal_insert_lsn()::text").scalar()
+        admin.wait_for_commit("charts", lsn)
 
 
 @app.get("/charts")
@@ -77,7 +94,7 @@ def charts() -> ResponseReturnValue:
 def chart(id: int) -> ResponseReturnValue:
     with Session(database) as session:
         chart = session.get(Chart, number(id)) or abort(403)
-    if not g.ehr.check(user(), "can_read", f"chart:{id}", links={"ward": f"ward:{chart.ward}"}):
+    if not g.ehr.check(user(), "can_read", f"chart:{id}", links=links(chart)):
         abort(403)
     return chart.shown()
 
@@ -97,10 +114,10 @@ def events(id: int) -> ResponseReturnValue:
 
 def watch(who: str, opened: Chart) -> Iterator[str]:
     """The chart, once a second. A revocation waits until this has left its block."""
-    links = {"ward": f"ward:{opened.ward}"}
-    with ehr.hold(who, "can_read", f"chart:{opened.id}", links=links, close_within=1) as hold:
+    name = f"chart:{opened.id}"
+    with ehr.hold(who, "can_read", name, links=links(opened), close_within=1) as hold:
         yield ""
-        # The hold is for this ward. After a transfer the browser connects again.
+        # A hold with a link is for that ward. After a transfer the browser connects again.
         while (chart := find(opened.id)) and chart.ward == opened.ward and not hold.reason:
             yield f"data: {json.dumps(chart.shown())}\n\n"
             if hold.wait(timeout=1):
@@ -121,7 +138,9 @@ def admit() -> ResponseReturnValue:
     with Session(database) as session:
         session.add(chart := Chart(patient=text(request.form["patient"]), ward=ward))
         session.commit()
-        return chart.shown(), 201
+        shown = chart.shown()
+    put_in_force()
+    return shown, 201
 
 
 @app.put("/charts/<int:id>/ward")
@@ -129,7 +148,10 @@ def transfer(id: int) -> ResponseReturnValue:
     move = update(Chart).values(ward=number(request.form.get("ward", type=int)))
     with database.begin() as transaction:
         moved = transaction.execute(move.where(Chart.id == number(id), permitted("can_move")))
-    return ("", 204) if moved.rowcount else abort(403)
+    if not moved.rowcount:
+        abort(403)
+    put_in_force()
+    return "", 204
 
 
 def user() -> str:
@@ -155,6 +177,12 @@ def deny(error: inforce.Denied) -> ResponseReturnValue:
 def refuse(error: inforce.NotCurrent) -> ResponseReturnValue:
     """Not a denial: this server does not know, and another may."""
     return {"error": error.reason}, 503, {"Retry-After": "1"}
+
+
+@app.errorhandler(inforce.WriteError)
+def doubt(error: inforce.WriteError) -> ResponseReturnValue:
+    """The row is saved, so the request must not be sent again."""
+    return {"error": "saved, but not known to be in force yet"}, 202
 
 
 @app.errorhandler(inforce.BadArgument)

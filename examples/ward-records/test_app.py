@@ -4,6 +4,7 @@ import runpy
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
+from types import SimpleNamespace
 
 import inforce
 import pytest
@@ -11,9 +12,9 @@ from inforce import change
 
 
 @pytest.fixture
-def fake(create_store):
+def fake(create_store, database_url):
     fake = inforce.Fake()
-    create_store(fake.admin)
+    create_store(fake.admin, database_url)
     nurses = [("ana", 4), ("bo", 5)]
     fake.admin.write([relate(who, "nurse", f"ward:{ward}") for who, ward in nurses])
     return fake
@@ -28,6 +29,20 @@ def ask(fake, database_url, monkeypatch):
     monkeypatch.setenv("INFORCE_CACHE", "unused")
     monkeypatch.setenv("DATABASE_URL", database_url)
     monkeypatch.setattr(inforce.Cache, "open", lambda path: fake.cache)
+    monkeypatch.setenv("INFORCE_URL", "unused")
+    monkeypatch.setenv("INFORCE_TOKEN", "unused")
+    wards = set()
+
+    def feed(source, lsn):
+        """The fake follows no database, so this writes what the feed would have."""
+        with app["database"].connect() as connection:
+            rows = connection.exec_driver_sql("SELECT ward, id FROM charts")
+            now = {(f"ward:{ward}", "ward", f"chart:{id}") for ward, id in rows}
+        changes = [change.delete_tuple("ehr", *it) for it in wards - now]
+        fake.admin.write(changes + [change.write_tuple("ehr", *it) for it in now - wards])
+        wards.symmetric_difference_update(wards ^ now)
+
+    monkeypatch.setattr(inforce, "Admin", lambda *_: SimpleNamespace(wait_for_commit=feed))
     app = runpy.run_path(str(Path(__file__).with_name("app.py")))
 
     def ask(who, method, path, **options):
@@ -62,10 +77,11 @@ def test_a_search_and_a_later_page_stay_within_the_list(ask):
     assert listed(ask, "ana", after="Adler", id=2) == ["Okafor"]
 
 
-def test_a_transfer_moves_the_access_and_writes_only_the_row(ask):
+def test_a_transfer_moves_the_access(ask):
     assert ask("bo", "PUT", "/charts/1/ward", data={"ward": 5}).status_code == 403
     assert ask("ana", "PUT", "/charts/1/ward", data={"ward": 5}).status_code == 204
     assert [listed(ask, it) for it in ("ana", "bo")] == [["Adler"], ["Lindqvist", "Okafor"]]
+    assert [ask(it, "GET", "/charts/1").status_code for it in ("ana", "bo")] == [403, 200]
 
 
 def test_only_a_nurse_of_the_ward_admits(ask):
@@ -95,8 +111,11 @@ def test_a_live_view_has_closed_when_a_block_returns(fake, ask):
 def test_a_live_view_does_not_follow_its_chart_to_another_ward(ask):
     events = ask("ana", "GET", "/charts/1/events").iter_encoded()
     assert b"Okafor" in next(events)
-    assert ask("ana", "PUT", "/charts/1/ward", data={"ward": 5}).status_code == 204
-    assert list(events) == [b"event: closed\ndata:\n\n"]
+    with ThreadPoolExecutor() as pool:
+        rest = pool.submit(list, events)
+        assert ask("ana", "PUT", "/charts/1/ward", data={"ward": 5}).status_code == 204
+        *shown, last = rest.result()
+    assert last == b"event: closed\ndata:\n\n" and all(b'"ward": 4' in it for it in shown)
 
 
 def test_a_refusal_is_not_a_denial(fake, ask):

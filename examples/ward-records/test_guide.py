@@ -4,10 +4,11 @@ import os
 import re
 import shutil
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 
-from cluster import BINARY, ROOT, TIMEOUT, eventually, running
-from test_ward_records import HERE, serving
+from cluster import BINARY, ROOT, TIMEOUT, eventually, running, started
+from test_ward_records import HERE, reaching, serving
 
 BLOCKS = re.findall(r"^```(.*)\n((?:.*\n)*?)```", (ROOT / "docs/application.md").read_text(), re.M)
 
@@ -20,9 +21,14 @@ def test_its_python_is_that_of_the_application():
     assert excerpts and [it for it in excerpts if it not in (HERE / "app.py").read_text()] == []
 
 
-def test_its_commands_print_what_it_shows(tmp_path):
+def test_its_commands_print_what_it_shows(tmp_path, postgres):
     shutil.copy(HERE / "model.json", tmp_path)
-    with running() as cluster, serving(tmp_path, INFORCE_CACHE=cluster.cache) as (url, _):
+    with (
+        running() as cluster,
+        postgres(tmp_path) as database_url,
+        serving(tmp_path, **reaching(cluster, database_url)) as (url, _),
+        ExitStack() as feeds,
+    ):
         eventually((cluster.directory / "env.sh").exists)
         environment = os.environ | {"PATH": f"{Path(BINARY).parent}:{os.environ['PATH']}"}
 
@@ -35,7 +41,11 @@ def test_its_commands_print_what_it_shows(tmp_path):
 
         assert {kind for kind, _ in BLOCKS} == {"sh", "sh untested", "console", "python"}
         for kind, code in BLOCKS:
-            if kind == "sh":
+            if code == "inforce sync charts.toml\n":
+                argv = ["sh", "-ec", f". {cluster.directory}/env.sh; exec {code}"]
+                feeds.enter_context(started(argv, cwd=tmp_path, env=environment))
+                eventually(lambda: "chart#ward" in run("inforce status"))
+            elif kind == "sh":
                 run(code)
             if kind == "console":
                 for command, shown in re.findall(r"^\$ (.*)\n((?:[^$].*\n)*)", code, re.M):

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import inforce
 import pytest
-from cluster import eventually, fetch, started
+from cluster import BINARY, eventually, fetch, running, started
 from inforce import change
 
 CLIENTS = 16
@@ -36,19 +36,43 @@ def serving(directory, **environment):
             yield url, log
 
 
+def reaching(cluster, database_url):
+    """The application's variables."""
+    return {
+        "INFORCE_CACHE": cluster.cache,
+        "INFORCE_URL": ",".join(cluster.urls),
+        "INFORCE_TOKEN": cluster.token,
+        "DATABASE_URL": database_url,
+    }
+
+
 @pytest.fixture(scope="module")
-def admin(cluster, create_store):
+def cluster(database_url):
+    """Each database needs a store of its own."""
+    with running() as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def admin(cluster, create_store, database_url):
     admin = inforce.Admin(cluster.urls, cluster.token)
-    create_store(admin)
+    create_store(admin, database_url)
     admin.write([change.write_tuple("ehr", "user:Zoë", "nurse", "ward:4")])
     return admin
 
 
 @pytest.fixture(scope="module")
-def site(cluster, admin, database_url, tmp_path_factory):
+def site(cluster, admin, database_url, directory, tmp_path_factory):
     """It has one chart, on ward 4."""
-    directory = tmp_path_factory.mktemp("gunicorn")
-    with serving(directory, INFORCE_CACHE=cluster.cache, DATABASE_URL=database_url) as (url, log):
+    feed = [BINARY, "sync", directory / "charts.toml", "--cluster", cluster.directory]
+    with (
+        serving(tmp_path_factory.mktemp("run"), **reaching(cluster, database_url)) as (url, log),
+        nullcontext() if database_url.startswith("sqlite") else started(feed),
+    ):
+        # An admission waits for the feed, which must have made itself known.
+        root = {"Authorization": f"Bearer {cluster.token}"}
+        if not database_url.startswith("sqlite"):
+            eventually(lambda: b"charts" in fetch(f"{cluster.urls[0]}/v1/sources", root)[2])
         admission = f"{url}/charts", {"Remote-User": "Zoë".encode()}, b"patient=Okafor&ward=4"
         eventually(lambda: fetch(*admission)[0] == 201)
         yield url, log
