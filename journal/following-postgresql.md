@@ -77,6 +77,22 @@ These are single trials, with the plugin `test_decoding`.
 
 By reading, `tokio-postgres` 0.7 has no replication mode. `pgwire-replication` 0.5 has, but it holds a confirmation back until its `status_interval` has passed, which a synchronous standby would add to commits. So `wire.rs` frames that one connection itself, on `postgres-protocol`'s messages and SCRAM and on the same TLS connector.
 
+## A provider's rename
+
+A rename moves a user's tuples to her new name. The feed would then delete the old name's tuple when her row goes, and the moved one would stay. We found this by reading, after the fault test had passed. So a rename leaves a source's tuples alone, and suspends a user who would shed a block that way. A tombstone had the opposite fault: nobody else may delete it, so the comparison lists those too.
+
+## Timings
+
+These are single runs of [commits.py](../sdks/conformance/commits.py), with 3 nodes, 2 servers and PostgreSQL 15 with `fsync` on one machine. **The binary was a debug build, and the load average was 75 to 125 on 32 cores.** So they show that it works at this rate, and settle no target.
+
+| run | result | target |
+| --- | --- | --- |
+| `commit 300`, in turn: median and p99 | A plain write took 8.5 and 18.5 ms, and a commit alone 3.8 and 11.7 ms. With `remote_apply` it took 13.7 and 28.5 ms, and with a wait for its LSN 15.6 and 27.3 ms. | Under 3 ms more than a plain write: missed, at 5.2 and 7.1 ms. Of that, 3.8 ms is PostgreSQL's own commit. |
+| `stream 5000`, for 20 s | 5,006 transactions a second. A wait meanwhile took 25 ms at the median, and 122 ms at most. The store agreed afterwards. | Met. |
+| `copy 1000000` | The first copy took 15.4 s and 342 MiB, and an import 5.5 s. A start with nothing to change took 10.5 s. | As quick as an import: missed. 10 million rows were not tried. |
+
+Reading the table took 4.3 s of the copy, and writing 10.8 s. The two do not overlap, and the feed sends requests of only 1,500 changes. Larger ones are the first thing to try.
+
 ## What is left
 
 - A start without a full read, for a feed that has only lost its connection.

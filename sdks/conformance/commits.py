@@ -113,9 +113,9 @@ def stream(scene: Scene, rate: int) -> None:
     script.write_text(
         "INSERT INTO shifts (nurse, ward) VALUES (floor(1e6 * random()), 1e3 * random())"
     )
-    flags = f"-n -c 32 -j 2 -T 20 -M prepared -R {rate} -U postgres".split()
+    flags = f"-n -c 32 -j 2 -T 20 -M prepared -R {rate} -U postgres postgres".split()
     waits = []
-    with scene.following(), started(["pgbench", *flags, "-h", scene.home, "-f", script]) as load:
+    with scene.following(), started(["pgbench", "-h", scene.home, "-f", script, *flags]) as load:
         while load.poll() is None:
             began = time.perf_counter()
             scene.wait(scene.value("SELECT pg_current_wal_insert_lsn()::text"))
