@@ -4,15 +4,15 @@
 
 **Status: stands.** The targets for a lone write, the CPU, the rate, the burst, imports and SCIM are all still missed. [What bounds each](#what-is-out-of-reach) is below. This follows [bursts and retries](bursts-and-retries.md).
 
-Unless a figure says otherwise, all processes shared 5 cores of a machine that others kept at a load of 50 to 150, and the builds had no LTO. Each change was switched on and off in one build, in turn.
+Unless a figure says otherwise, all processes shared 5 cores of a machine that others kept at a load of 50 to 150, and the builds had no LTO. Where a table compares changes, they were switched on and off in one build, in turn.
 
 ## The window came back in one piece
 
 During an import on separate machines, 2 ms apart, the machine's thread was only 55 to 66% busy, although 24 requests were waiting. In a burst of single revocations beside 1,200 agents it was about 40% busy, a fifth of the cores were idle, and other writes waited 800 ms. So the queue was in the leader.
 
-A lane may have 4 pieces in the log, which is meant to keep some in replication while another is applied. But all that the scheduler let go at once became one append, which is answered as a whole. The whole window thus came back at once, and left again at once. Applying 4 pieces takes about 12 ms and replicating them 7, which makes the 63%.
+A lane may have 4 pieces in the log, which is meant to keep some in replication while another is applied. But all that the scheduler let go at once became one append, which is answered as a whole. The whole window thus came back at once, and left again at once. By estimate, applying 4 pieces takes 12 ms and replicating them 7, which would make 63%.
 
-Now an append has about one piece of work, and the leader applies and answers at most 128 entries at a time. Followers and replays still take whatever has committed.
+Now an append has about one piece of work, and the leader applies and answers at most 128 entries at a time. Followers and replays still take whatever has committed. **The gain has not been measured.**
 
 ## Gathering twice
 
@@ -26,7 +26,7 @@ A node held a write until its lane's last batch was in force, or for 2 ms, and t
 | 0.5 ms | 2 ms | yes | 11.1 | 2.72 |
 | **not** | **2 ms** | **yes** | **9.1** | **2.80** |
 
-We had blamed the spacing, but it is the cheaper of the two waits for what it saves. Half a millisecond gains little, since the runtime's timers count in whole ones. A node still gathers once a lane has 8 batches on their way, so that a burst does not reach the leader as thousands of submissions.
+We had blamed the spacing, but it is the cheaper of the two waits for what it saves. Half a millisecond gains little, since the runtime's timers count in whole ones. A node still gathers once a lane has 8 batches on their way, so that a burst does not reach the leader as thousands of submissions. That bound was not part of these runs.
 
 ## The allocator's misses
 
@@ -52,6 +52,24 @@ It was left out. The process must allow huge pages as a whole, which on many sys
 A killed follower served again after 2.1 to 2.4 s with either release, and we took that for loading. **It is N4**: a node vouches for nothing in its first 2 s. With 10 and with 25 million grants a killed node served after 2.1 and 2.2 s. So no start can be a quarter of 0.3's unless that took over 8 s.
 
 Only a replay outlasts those 2 s beside a small state. An entry takes 14 to 28 µs, so 125,000 take up to 3.5 s, and 50,000 up to 1.4. A snapshot is now due after one entry for each 8 KiB of the last, but between those two numbers. A state of 1 GB or more is as before, so that its base is not written more often. The gain is calculated, and was not measured.
+
+## A run on 32 cores that the host starved
+
+We tried these switches on a machine of 32 cores that ran nothing else, before the appends were cut. But its cores waited for the host about as long as they ran: a lone write took 13 ms, and the median at 5,000 a second 60 to 130. So it ranks none of them, and only these figures say anything.
+
+| | |
+| --- | --- |
+| a lone write while idle loops keep the cores awake; without those | 4.5; 12.9 ms |
+| SCIM's creations a second, without and with the freed blocks | 13,300; 14,000 |
+| `burst-singles` with 1,200 agents; the same with the clients at the nodes' priority, in a quieter minute | 2.5; 1.6 s |
+| the same 20,000 revocations in one request | 0.25 s |
+
+The clients take about 130 µs for each revocation, or 2.6 s for a burst, on 8 threads that compete with 1,200 agents. So the target of 0.7 s leaves no room for them to be kept waiting. **The burst has not been run on 32 cores since the appends were cut.**
+
+## The two broken bounds on time
+
+Both scenes ran with the node on 3 cores. Beside 500 deletions of links a second, lock-outs waited up to 0.1 s, where they had waited 24. The slowest deletion took 1.8 s.
+The other scene waited for a whole snapshot to be nearly written, and there are none now. So we cut the power 30 s into an import, 0.8 s after a snapshot, and with half as many names. With 1.5 GB of snapshot, the server refused for 12.0 s, and for 9.6 s after a calm. The promise allows 5 s between those. A cut while a base is being written was not tried.
 
 ## What is out of reach
 

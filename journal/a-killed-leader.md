@@ -44,7 +44,7 @@ The heir is made before the node opens anything, and sleeps on a pipe. It ends b
 | the leader is killed | 248; 286 | 41; 70 |
 | it returns | 281; 309 | 48; 68 |
 
-What is left is the lease of the dead node's relay, which the others must wait out, beside an election of about 20 ms.
+By reading, what is left is the lease of the dead node's relay, which the others must wait out, beside an election of about 20 ms.
 
 ## Limits
 
