@@ -12,7 +12,18 @@ During an import on separate machines, 2 ms apart, the machine's thread was only
 
 A lane may have 4 pieces in the log, which is meant to keep some in replication while another is applied. But all that the scheduler let go at once became one append, which is answered as a whole. The whole window thus came back at once, and left again at once. By estimate, applying 4 pieces takes 12 ms and replicating them 7, which would make 63%.
 
-Now an append has about one piece of work, and the leader applies and answers at most 128 entries at a time. Followers and replays still take whatever has committed. **The gain has not been measured.**
+Now an append has about one piece of work, and the leader applies and answers at most 128 entries at a time. Followers and replays still take whatever has committed.
+
+These are `bench writes steady burst import --grants 1500000 --nodes-apart 2ms --servers 1`. The new build also has [the next change](#gathering-twice), and the day's others. The 5 cores were the limit, and the ranges overlap, so **the gain is not established**.
+
+| | before | after |
+| --- | --- | --- |
+| the import, s | 8.9; 8.4; 7.2 | 5.9; 7.2 |
+| 20,000 single revocations, s | 1.14; 1.00; 0.79 | 0.73; 0.91 |
+| 500 a second: the median, ms | 15.7; 15.4 | 16.9; 14.6 |
+| the nodes' cores meanwhile | 1.31; 1.27 | 1.53; 1.44 |
+
+So at 500 a second with distant nodes, gathering less costs about 15% more CPU time, and did not shorten the median.
 
 ## Gathering twice
 
