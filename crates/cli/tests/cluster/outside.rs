@@ -7,7 +7,7 @@ use inforce_api::WriteRequest;
 use serde_json::json;
 use tokio::process::Command;
 
-use crate::harness::Answer::Allow;
+use crate::harness::Answer::{Allow, Refused};
 use crate::harness::{Cluster, reader};
 
 /// Runs a program in the cluster's directory, and returns what it printed if it succeeds.
@@ -56,6 +56,13 @@ async fn schemathesis_finds_no_server_error() {
     };
     tokio::join!(fuzz(node), fuzz(&agent));
     assert!(cluster.nodes().iter().all(|node| node.is_running()));
+    cluster.add_servers(1).await.unwrap();
     cluster.write([reader("cy").grant()]).await;
-    assert_eq!(cluster.worker(0).check(&reader("cy")).await, Allow);
+    assert_eq!(cluster.worker(1).check(&reader("cy")).await, Allow);
+    // It sends back what replies have told it, and a slow write's receipt names the server.
+    let trail = cluster.inforce("audit --json --limit 100000").run().await.succeeded();
+    let is_revoked =
+        trail.lines().any(|it| it.contains("revoke_server") && it.contains("server-1"));
+    let expected = if is_revoked { Refused } else { Allow };
+    assert_eq!(cluster.worker(0).check(&reader("cy")).await, expected);
 }
