@@ -57,6 +57,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [A worker's own proof](own-proofs.md) | One datagram goes to each of a majority. A share of the checks guards against a flood. | stands |
 | [A proof beside a reverted node](ties.md) | Each node states its end of its links, so two replies show whatever revert a link would. | stands |
 | [Witnesses](witnesses.md) | A distant site without clocks asks two of its relays for the time, on the operator's word in their certificates. | stands |
+| [Late proofs and lost witnesses](late-proofs.md) | A late check does no more work than a prompt one, and a cache regains its witnesses on its open links. | stands |
 | [Shared or private caches](shared-or-private.md) | One cache for each server is the default. | stands |
 | [Sharing snapshots](sharing-snapshots.md) | Servers that load together pass the snapshot down a tree. | stands |
 | [The cost of a turn](cost-of-a-turn.md) | One thread takes a cache's whole turn, in three system calls. | stands |
@@ -256,6 +257,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Undos and revocations, for 0.4](runs/undo-and-credentials-0.4.md) | the same, with twin clusters |
 | [Verdicts, lists and filters, for 0.4](runs/verdicts-and-lists-0.4.md) | the same, with random models and queries |
 | [Checks without a clock, for 0.4](runs/quick-checks-0.4.md) | the same, with stopped clocks, forks and a reverted node |
+| [Late proofs](runs/late-proofs.md) | 1,200 servers without a clock, the responder's threads, and witnesses at 150 ms |
 | [Storage, for 0.4](runs/storage-0.4.md) | the same, with kills, bad disks and restores |
 | [Starved runs](runs/starved-runs.md) | fault tests on too few cores |
 | [Suspected losses](suspected-losses.md) | what became of each lead and limit |

@@ -85,7 +85,7 @@ These are three alternating pairs on 32 idle cores, at `f05adb4f`, before the bo
 
 **The CPU time did not fall.** With 50 servers it is 270 µs a check, as in 0.3, where we wanted a third. The nodes take 9.5 cores and the workers 11, and the agents now take little.
 In a profile on 4 busy cores, most of what a proof adds was sending and switching threads, and the product's own code was a small part. We believe that waking an idle virtual core costs several times what the bare program paid on busy ones, and have not confirmed it.
-Each request wakes one of a node's 4 threads, so a single thread, which would find the next request waiting, is the first thing to try. The second is fewer proofs (Q7).
+Each request wakes one of a node's 4 threads, so a single thread, which would find the next request waiting, is the first thing to try. The second is fewer proofs (Q7). [Two threads turned out best](late-proofs.md#cpu-time-for-a-proof).
 
 A worker of 0.3 beside the new agent took 2.1 and 2.4 ms at the median, against 1.4 and 1.5 beside its own, and a new worker took 0.24. None was refused. That was 3 servers on 4 crowded cores, and the new members were a debug build.
 With a steady clock, 320 workers took 0.22 and 0.24 cores, against 0.21 and 0.23 before.

@@ -42,6 +42,8 @@ At first a cache took a new name whenever it had lost its witnesses, up to once 
 Now a name is kept until it has had leases for 0.5 s, and twice as long after each loss that follows within 5 s, up to a minute. Meanwhile checks ask the nodes, which needs no new name.
 `verify` then found a server that was still without its witnesses 11 s after it had stopped flapping. So the wait passes 4 s only while names fail before any witness has counted under them.
 
+[A new name now keeps the deadline and the links](late-proofs.md#losing-the-witnesses), and these waits are shorter.
+
 ## Where the operator's word is kept
 
 | place | why it lost |

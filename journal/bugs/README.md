@@ -6,7 +6,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 | state | pages | means |
 | --- | --- | --- |
 | **open** | 9 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 487 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| mended | 488 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
 
@@ -134,6 +134,7 @@ A check allowed what had been revoked, had expired, or was never so.
 | [A killed `inforce hold` left its command running](killed_hold_leaves_command.md) | mended |
 | [A server missed a revert that moved its clock forward](revert_that_moves_the_clock_is_missed.md) | mended |
 | [A session worked on after a verified receipt](session_works_on_after_its_receipt.md) | mended |
+| [A request's checks could miss a later write for up to 100 ms](shared_proof_outlasts_the_lease.md) | mended |
 
 ## Security
 
@@ -598,6 +599,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [Changed tests: proved verdicts](changed-tests/proofs.md)
 - [Ties, and the stand-in after every restore](changed-tests/reverts-and-restores.md)
 - [The new leases, proofs and storage: a second reading](changed-tests/new-loop-and-storage.md)
+- [Regaining witnesses](changed-tests/witnesses.md)
 - [A receipt's timing](changed-tests/timing.md)
 
 ## Adding a page

@@ -34,7 +34,7 @@ With witnesses, a check with `--wait 0s` gets `no_majority` or `catching_up` on 
 | 3 dead relays came back, while the nodes were serving the server | 25, 6 |
 
 Checks with the default grace period were never refused. The cause is that `Replica::rename` drops the leases and so zeroes the deadline. That also stops proofs by the nodes (Q6e), although those rest on no name.
-Where no clock is trusted, it might do to withdraw only the warrant. That changes C11, and was not tried. There is no test for it yet.
+Where no clock is trusted, it might do to withdraw only the warrant. That changes C11, and was not tried. There is no test for it yet. It has [since been mended](../late-proofs.md#losing-the-witnesses) in that way.
 
 ## Not settled, and not tried
 

@@ -31,6 +31,9 @@ const SHARED_FOR: Duration = Duration::from_secs(1);
 /// A check that has waited this long has taken much of that time from its request.
 const LONG_WAIT: Duration = Duration::from_millis(100);
 
+/// An agent of release 0.3 publishes no warrant. A deadline that is further off than this is a lease's.
+const OLD_AGENTS_MARGIN: Duration = Duration::from_millis(100);
+
 /// In a binding's words, this marks the round of a check that the host's clock does not cover.
 const NEEDS_PROOF: u64 = 1 << 63;
 
@@ -68,10 +71,12 @@ impl Proof {
         })
     }
 
-    /// Whether it is of the reader's region, and recent enough for a check that begins `at` that time.
+    /// Whether a check shares it that begins `at` that time.
     pub(crate) fn is_good(self, reader: &Reader, at: Moment) -> bool {
         let Began { region, since, .. } = self.0;
-        region == reader.id && (at < since + SHARED_FOR || reader.reprieve.covers(since, at))
+        region == reader.id
+            && (at < since + SHARED_FOR || reader.reprieve.covers(since, at))
+            && has_lease(reader, at)
     }
 
     /// What one of its checks starts from, in place of the default.
@@ -83,7 +88,13 @@ impl Proof {
 /// Q7: where no clock is trusted the deadline may outlast the lease (K5), and a write that was
 /// acknowledged in between is in neither the state nor an earlier proof. The warrant has the true end.
 fn has_lease(reader: &Reader, at: Moment) -> bool {
-    warrant::read(&reader.region).is_none_or(|it| it.is_running(at))
+    match warrant::read(&reader.region) {
+        Some(warrant) => warrant.is_running(at),
+        None => {
+            let deadline = reader.region.header().and_then(Header::deadline);
+            deadline.is_ok_and(|it| it > boottime() + OLD_AGENTS_MARGIN)
+        }
+    }
 }
 
 /// Q7: the proofs that were good when a long wait began are good for [`SHARED_FOR`] after it. Otherwise a
@@ -138,7 +149,7 @@ impl Began {
         let at = boottime();
         Ok(match anchor.and_then(|(anchor, host)| anchor.correct(at, host.read()?)) {
             Some(by_host) => Self { region, at, at_the_latest: by_host.max(at), since: at, round },
-            None if Proof(*self).is_good(reader, at) && has_lease(reader, at) => {
+            None if Proof(*self).is_good(reader, at) => {
                 Self { at, at_the_latest: UNKNOWN, ..*self }
             }
             None => Self { region, at, at_the_latest: UNKNOWN, since: at, round },

@@ -316,6 +316,10 @@ fn a_check_shares_no_proof_once_the_lease_behind_the_deadline_has_ended() {
     let (writer, reader, nodes) = guest(FAR);
     let proof = reader.prove();
     nodes[..2].iter().for_each(|node| _ = node.answer(1));
+    assert!(reader.honours(&proof));
+    writer.gate().set_deadline(boottime() + Duration::from_millis(100));
+    assert!(!reader.honours(&proof), "an agent of 0.3 publishes that after any lease");
+    writer.gate().set_deadline(Moment(u64::MAX));
     for (until, outcome) in [(boottime() + FAR, Ok(true)), (boottime(), UNCONFIRMED)] {
         let mut words = [0; Warrant::WORDS];
         words[0] = until.0;
