@@ -17,8 +17,8 @@ A profile there gave the workers 65% of the time and the responders 2%. Sending 
 | A proof hedged after 0.25 ms, then looked every 0.5 ms, and called for a round after 3 ms. | Each late proof doubles what its socket adds to those times, up to 16 ms, and each prompt one takes an eighth off. So about one in six hedges. |
 | After 1 s, each of a request's 41 checks made its own proof. | That second starts again after a wait of over 0.1 s. |
 
-Together they end the collapse: writes take about 0.5 s at p99, as in 0.3, and no check is refused. **We did not time the four apart.** The profile points to the first two. The last cannot have begun it, since it needs a wait of 1 s.
-The machine is still nearly full, and a call still takes 250 ms at p99. With steady clocks, the same fleet takes 17 of the 32 cores.
+Together they end the collapse: writes took 529 ms at p99, as in 0.3, and no check was refused. **We did not time the four apart.** The profile points to the first two. The last cannot have begun it, since it needs a wait of 1 s.
+With the responder's change below, writes took 55 and 144 ms in two runs, and a call 7 and 210 ms. The machine is still nearly full. With steady clocks, the same fleet takes 17 of the 32 cores.
 
 ## Losing the witnesses
 
@@ -49,8 +49,10 @@ Each agent also spends about 1% of a core on its 150 readings a second. A server
 | 1 thread | 194, 197 | **7.3, 7.1**, with 93% of the checks made |
 | 2 threads | 212 | 0.62 |
 | 2 threads, which look for 30 µs before they sleep | 204 | 0.56 |
+| **2 threads, and 2 more for a backlog** | 214, 210, 205 | 3.0, 0.62, 0.56 |
+| the same, looking for 30 µs while requests are frequent | 210, 203, 212 | 0.66, 0.59, 0.62 |
 
-Our guess that one thread would be best was wrong: it answers only 55,000 a second, since each reply wakes a worker. So two threads wait on the socket, and two more are woken only for a backlog.
+Our guess that one thread would be best was wrong: it answers only 55,000 a second, since each reply wakes a worker. So two threads wait on the socket, and two more are woken only for a backlog. Looking before they sleep seemed to gain in one run, and gained nothing in three more, so it is [only a patch](attempts/responder-lingers.patch).
 
 We did not build three other ideas, because of what a trace of 8 servers showed. A check polled 1.2 times, so **one wake-up for both replies** saves at most a sixth of one. Looking up the route was under 1% of the time, which is what **a connected socket** saves, and that would not take a reply from another address.
 **`recvmmsg` and `sendmmsg`** save only entries to the kernel, while the time is in waking the receiver, and a thread found under 1.5 requests for each sleep.

@@ -8,7 +8,6 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::thread::{self, Thread};
-use std::time::{Duration, Instant};
 
 use inforce_protocol::proof::{DATAGRAM_BYTES, Datagram};
 use rustix::net::sockopt::set_socket_recv_buffer_size;
@@ -20,10 +19,6 @@ const CORES_A_THREAD: usize = 2;
 
 /// A thread that has found so many requests in a row waiting calls for help.
 const BACKLOG: usize = 8;
-
-/// While requests come less than twice this far apart, a thread looks for the next one for this long
-/// before it sleeps.
-const LINGER: Duration = Duration::from_micros(30);
 
 /// Room for the requests of a stall of about 0.1 s. A late reply costs a check less than a lost one.
 const QUEUE_BYTES: usize = 2 << 20;
@@ -56,45 +51,39 @@ where
 
 impl<F: Fn(&[u8]) -> Option<Datagram>> Desk<F> {
     fn attend(&self, helpers: &[Thread]) {
-        let mut is_busy = false;
         loop {
             let mut helpers = helpers.iter().cycle();
             let mut in_a_row = 0;
-            while self.answer(RecvFlags::DONTWAIT).is_some() {
+            while self.answer(RecvFlags::DONTWAIT) {
                 in_a_row += 1;
                 if in_a_row % BACKLOG == 0 {
                     helpers.next().inspect(|it| it.unpark());
                 }
             }
-            let idle_since = Instant::now();
-            let mut arrived = None;
-            while is_busy && arrived.is_none() && idle_since.elapsed() < LINGER {
-                arrived = self.answer(RecvFlags::DONTWAIT);
-            }
-            let arrived = arrived.or_else(|| self.answer(RecvFlags::empty()));
-            is_busy = arrived.is_some_and(|at| at < idle_since + 2 * LINGER);
+            self.answer(RecvFlags::empty());
         }
     }
 
     fn help(&self) {
         loop {
             thread::park();
-            while self.answer(RecvFlags::DONTWAIT).is_some() {}
+            while self.answer(RecvFlags::DONTWAIT) {}
         }
     }
 
-    /// Returns when it read a datagram, if there was one.
-    fn answer(&self, flags: RecvFlags) -> Option<Instant> {
+    /// Returns whether there was a datagram.
+    fn answer(&self, flags: RecvFlags) -> bool {
         // One byte more, so that a longer datagram is not cut to the right length.
         let mut request = [0; DATAGRAM_BYTES + 1];
-        let (length, _, worker) = recvfrom(&self.socket, &mut request, flags).ok()?;
-        let read_at = Instant::now();
+        let Ok((length, _, worker)) = recvfrom(&self.socket, &mut request, flags) else {
+            return false;
+        };
         if let Some(worker) = worker.and_then(|it| SocketAddr::try_from(it).ok())
             && let Some(reply) = (self.reply_to)(&request[..length])
         {
             _ = self.socket.send_to(&reply, worker);
         }
-        Some(read_at)
+        true
     }
 }
 
@@ -102,6 +91,7 @@ impl<F: Fn(&[u8]) -> Option<Datagram>> Desk<F> {
 mod tests {
     use std::collections::HashSet;
     use std::sync::Mutex;
+    use std::time::Duration;
 
     use super::*;
 
