@@ -601,6 +601,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [The new leases, proofs and storage: a second reading](changed-tests/new-loop-and-storage.md)
 - [Regaining witnesses](changed-tests/witnesses.md)
 - [A receipt's timing](changed-tests/timing.md)
+- [Sources](changed-tests/sources.md)
 
 ## Adding a page
 
