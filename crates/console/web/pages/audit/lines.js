@@ -82,7 +82,12 @@ function changed(it, style) {
     unsupply: () => ["Keep ", action(it.relation), " in ", store(it.store), " again"],
     close_store: () => ["Close ", store(it.store), " until it has been filled"],
     open_store: () => ["Open ", store(it.store)],
-    claim_source: () => ["Let the source ", text(it.source), " own ", text(it.relations.join(", "))],
+    claim_source: () => [
+      "Let the source ",
+      text(it.source),
+      " own ",
+      text(it.relations.join(", ")),
+    ],
     advance_source: () => ["Follow the source ", text(it.source), " to ", text(it.lsn)],
     drop_source: () => ["Drop the source ", text(it.source)],
     add_people: () => ["Ignore case in whatever denies ", text(it.users.join(", "))],
