@@ -21,6 +21,7 @@ So the successor takes the old region's lock and sets its reason to `starting`, 
 The new region inherits the moment of the lapse. A reload after too long an absence takes the same path. One into another history does not, since that may be held for minutes.
 
 A trap: a worker could open the old file, lose its core, and find the file unlocked after the successor had replaced it. That read as a dead agent. It now checks that the file is still at its path.
+Its twin showed once in `a_planned_restart_of_an_agent_refuses_no_check`, at a load of 140. A worker read the reason `starting` while the old agent freed its region, and found the file unlocked afterwards. It now reads the reason again. We inferred that cause from the code and the logs, and a unit test has the scene.
 
 **What remains.** The HTTP port is closed between the two processes. A socket that the supervisor keeps open would mend that.
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use inforce_index::{Began, Question, Reader, Reason, is_abandoned};
+use inforce_index::{Began, Question, ReadError, Reader, Reason, is_abandoned};
 use inforce_protocol::{GRACE_PERIOD, Position, Token};
 
 use crate::call::{Call, Checks};
@@ -277,13 +277,20 @@ impl Cache {
         match outcome {
             Err(Refusal::Behind { position, .. }) if self.overrule(source, position) => ask(source),
             // A dead agent could not say why its lease would lapse.
-            Err(Refusal::Lapsed(reason))
-                if reason != Reason::Closed && self.path.as_deref().is_some_and(is_abandoned) =>
-            {
+            Err(Refusal::Lapsed(reason)) if reason != Reason::Closed && self.has_died(source) => {
                 Err(Refusal::AgentDead)
             }
             outcome => outcome,
         }
+    }
+
+    /// Whether the agent has gone without closing `source`. It may have closed it since the refusal, so
+    /// the reason is read again. The lock is then tried again too, since a successor changes the reason.
+    fn has_died(&self, source: &Option<Arc<Source>>) -> bool {
+        let is_gone = || self.path.as_deref().is_some_and(is_abandoned);
+        let closed = Err(ReadError::Lapsed(Reason::Closed));
+        let is_closed = || source.as_ref().is_some_and(|it| it.reader.leased_position() == closed);
+        is_gone() && !is_closed() && is_gone()
     }
 
     /// K4: notes that `source` has a lease at `position`. If it has been behind a neighbour's claim
