@@ -35,7 +35,9 @@ pub(crate) struct Laggards {
     pub(crate) awaited: BTreeSet<String>,
     /// Each server that has an older link to it.
     pub(crate) servers: BTreeSet<CacheName>,
-    /// Each other relay that has such a server.
+    /// Each server that has any link to it, and whose version it therefore knows.
+    pub(crate) known: BTreeSet<CacheName>,
+    /// Each other relay that has a link from an older server.
     pub(crate) relays: BTreeSet<RelayId>,
 }
 
@@ -57,6 +59,7 @@ impl Laggards {
         Self {
             awaited: absent.chain(older).map(|member| member.to_string()).collect(),
             servers: servers.iter().filter_map(Identity::server).collect(),
+            known: links.iter().filter_map(|(peer, _)| peer.server()).collect(),
             relays: relays.collect(),
         }
     }
@@ -128,6 +131,7 @@ mod tests {
             let laggards = Laggards {
                 awaited: node(second).then(|| "node-1".to_owned()).into_iter().collect(),
                 servers: server(second).then(|| "web".parse().unwrap()).into_iter().collect(),
+                known: BTreeSet::new(),
                 relays: BTreeSet::new(),
             };
             trial.is_over(&laggards, start + Duration::from_secs(second))

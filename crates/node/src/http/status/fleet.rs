@@ -52,11 +52,20 @@ impl Listed {
     }
 }
 
-/// A relay that has older servers is named only if none of its servers is.
+/// A relay that has older servers is named only if none of its servers is. A server also has idle links
+/// to the other nodes, so a node's relay is not named if this node knows the version of all that it lists.
 pub(super) fn older_servers(laggards: &Laggards, caches: &[Listed]) -> Vec<String> {
     let named = caches.iter().filter(|it| laggards.servers.contains(&it.view.name));
     let explained = BTreeSet::from_iter(named.map(|it| it.relay));
-    let relays = laggards.relays.difference(&explained).map(|it| format!("a server of {it}"));
+    let strangers = caches.iter().filter(|it| !laggards.known.contains(&it.view.name));
+    let with_strangers = BTreeSet::from_iter(strangers.map(|it| it.relay));
+    let may_hide_one = |relay: &&RelayId| {
+        laggards.servers.is_empty()
+            || !matches!(relay, RelayId::Node(_))
+            || with_strangers.contains(relay)
+    };
+    let relays = laggards.relays.difference(&explained).filter(may_hide_one);
+    let relays = relays.map(|it| format!("a server of {it}"));
     laggards.servers.iter().map(CacheName::to_string).chain(relays).collect()
 }
 
