@@ -111,3 +111,9 @@ No answer was stale or wrong. In the first column, the scenario of bursts waited
 1. **With the default clock: the relays' rounds.** A relay that trusts no clock begins a round as soon as the last has ended, whenever a check waits. Those need a budget that follows the number of relays, as renewals have.
 2. **With a steady clock: the last tenth of the servers**, which takes 40 to 75 ms, on machines that lose two thirds of their cores. A write waits until a stalled relay's lease has run out, or the relay has run. Only shorter leases for relays, or relays on quieter hosts, can shorten that.
 3. **The 22 to 31 ms before the first server**, against a limit of 7. The trace does not yet divide them among the client, the log and the relay.
+
+## The questions after the cadence
+
+8. What do 10,000 servers wait in a storm, beside `b8d87f4a` on the same machines, near and with half of the sites 80 ms away?
+9. With default settings, are all 2 million checks a second made, and what does one cost, with witnesses and without?
+10. What do a rolling upgrade from 0.3, and the loss of the leader and one more node, cost under load?
