@@ -166,7 +166,8 @@ impl Feed<'_> {
         unless_failed(&mut tasks, run.follow(&mut mirror, lsn, &mut steps)).await
     }
 
-    /// Whether any node has lately heard a feed other than this one.
+    /// Whether any node has lately heard a feed other than this one. It fails if a claim by this one
+    /// would give up a relation, since waits would then succeed for commits that nobody follows.
     async fn is_anothers_turn(&self) -> Result<bool> {
         let name = self.source.name();
         let ask = async |node| self.nodes.only(node).with_timeout(SILENCE / 2).sources().await;
@@ -180,13 +181,20 @@ impl Feed<'_> {
                 .try_for_each(|it| it.map(drop))
                 .context("cannot list the sources")?;
         }
-        let mut sources = lists.into_iter().flatten().flat_map(|it| it.sources);
+        let sources = lists.into_iter().flatten().flat_map(|it| it.sources);
+        let seen = Vec::from_iter(sources.filter(|it| it.name == name));
+        let mapped = self.source.relations()?;
+        if let Some(lost) = seen.iter().flat_map(|it| &it.relations).find(|it| !mapped.contains(it))
+        {
+            bail!(
+                "the source owns {lost}, which this file does not map: if that is meant, stop \
+                 every feed and run `inforce source drop {name}`"
+            );
+        }
         let is_recent = |ms| Duration::from_millis(ms) < SILENCE;
-        Ok(sources.any(|it| {
-            it.name == name
-                && Some(it.claim) != self.claim
-                && it.heard_ms_ago.is_some_and(is_recent)
-        }))
+        Ok(seen
+            .iter()
+            .any(|it| Some(it.claim) != self.claim && it.heard_ms_ago.is_some_and(is_recent)))
     }
 }
 

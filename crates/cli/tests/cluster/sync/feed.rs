@@ -240,6 +240,8 @@ async fn a_source_owns_its_relations_and_needs_no_wider_right() {
 
     cluster.inforce("source drop rota").run().await.ended(1, "is running");
     feed.stop().await;
+    scene.write_file(SHIFTS);
+    cluster.inforce("sync rota.toml").run().await.ended(1, "owns ward#blocked");
     eventually("it is dropped", async || {
         cluster.inforce("source drop rota").run().await.code == Some(0)
     })
