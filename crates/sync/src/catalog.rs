@@ -22,12 +22,14 @@ const COLUMNS: &str = "SELECT attname::text, atttypid, attgenerated <> '',
     FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
 
 /// Changes with whatever can alter or hide rows with no word in the stream: a table that takes
-/// another's name, a column that is converted, the labels of an enum, and the publication. It takes
-/// the tables' names, the columns' names and the publication's.
+/// another's name, a column that is converted, the labels of an enum, even under a domain, and the
+/// publication. It takes the tables' names, the columns' names and the publication's.
 pub(crate) const FINGERPRINT: &str = "(SELECT string_agg(concat_ws(' ', c.oid, relreplident, relpersistence,
         (SELECT count(*) FROM pg_inherits WHERE inhparent = c.oid),
         (SELECT sum(indexrelid::int8) FROM pg_index WHERE indrelid = c.oid AND (indisprimary OR indisreplident)),
-        (SELECT sum(a.xmin::text::int8 + coalesce((SELECT sum(e.xmin::text::int8) FROM pg_enum e WHERE enumtypid = atttypid), 0))
+        (SELECT sum(a.xmin::text::int8 + coalesce((SELECT sum(e.xmin::text::int8) FROM pg_enum e WHERE enumtypid IN (
+                WITH RECURSIVE base (kind) AS (SELECT atttypid UNION SELECT typbasetype FROM pg_type JOIN base ON oid = kind)
+                SELECT kind FROM base)), 0))
             FROM pg_attribute a WHERE attrelid = c.oid AND attname = ANY($2::text[]::name[])),
         (SELECT concat_ws(' ', p.xmin, r.oid) FROM pg_publication p
             LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = c.oid WHERE pubname = $3::text::name)), ',' ORDER BY nth)
