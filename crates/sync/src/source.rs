@@ -147,7 +147,8 @@ impl Table {
             None | Some("infinity") => End::NEVER,
             Some("-infinity") => End::at(Timestamp::UNIX_EPOCH),
             // A time can go no further than a day before the end of 9999, which often means never.
-            Some(time) if time.starts_with("9999-12-3") => End::NEVER,
+            // West of Greenwich, that end lies in the year 10000.
+            Some(time) if time.starts_with("9999-12-3") || time.find('-') > Some(4) => End::NEVER,
             Some(time) => End::at(time.parse().with_context(|| format!("{time} is no expiry"))?),
         };
         Ok(Some((Key::new([&user, &self.relation, &object]), end)))
@@ -168,6 +169,17 @@ user = "user:{nurse}"
 relation = "nurse"
 object = "ward:{ward}"
 "#;
+
+    #[test]
+    fn an_expiry_past_the_year_9999_means_never() {
+        let source: Source = format!("{ROTA}expires_at = \"ends\"").parse().unwrap();
+        let table = source.tables().next().unwrap();
+        let end = |time| table.tuple_of(&["ana", "4", time].map(Some)).unwrap().unwrap().1;
+        for time in ["9999-12-31 23:59:59+00", "10000-01-01 07:59:59+00"] {
+            assert_eq!(end(time), End::NEVER, "{time}");
+        }
+        assert!(end("9999-01-01 00:00:00+00") < End::NEVER);
+    }
 
     #[test]
     fn a_mistake_is_named_by_its_line_and_shows_no_password() {
