@@ -493,6 +493,7 @@ A promise about time or recovery was broken.
 | [A server whose site's relays all froze turned to the nodes late](frozen_site_is_left_late.md) | mended |
 | [Overload fed itself, until healthy caches refused](overload_feeds_itself.md) | **open** |
 | [9,600 private caches on one machine can collapse](private_caches_collapse.md) | **open** |
+| [The feed confirms commits to a table that it no longer follows](standby_confirms_past_a_replaced_table.md) | **open** |
 | [After a short stall of the nodes, a large fleet never recovered](caches_stampede_the_nodes.md) | mended |
 | [The archive of an idle cluster reported gaps](idle_archive_reports_gaps.md) | mended |
 | [Healthy servers stall on a full machine](healthy_servers_stall_on_a_full_machine.md) | mended |
