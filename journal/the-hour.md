@@ -33,8 +33,8 @@ This is one run, with no older build beside it.
 | a write's median in a span of 10 s | 15 to 66 ms in the spans that we saw |
 | the longest wait at each of 6 kills | 555 to 631 ms |
 | the longest at any other time | 591 ms, as a node returned |
-| from a killed node's start until it ran | 15 to 19 s |
-| written by a node under the load | 3.1 to 3.6 MB/s, and a base of about 4 GB, which two nodes wrote once |
+| from a killed node's start until it ran | 19 to 35 s, at 4 starts |
+| written by a node under the load | 2.9 to 3.6 MB/s, and a base of about 4 GB, which two nodes wrote once |
 | written by the server | 0.05 MB/s |
 
 - **The wait at a kill is the driver's 500 ms.** The dead node's connections stayed open while the kernel freed its memory.
