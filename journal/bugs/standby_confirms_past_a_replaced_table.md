@@ -1,6 +1,6 @@
 # The feed confirms commits to a table that it no longer follows
 
-**Open, with no test.** It concerns only commits that opt in with `remote_apply`.
+**State: open in part.** It concerns only commits that opt in with `remote_apply`.
 
 With the feed as the synchronous standby, and a row in `shifts` whose tuple is in force:
 
@@ -10,12 +10,17 @@ ALTER TABLE shifts RENAME TO old; ALTER TABLE new RENAME TO shifts;
 BEGIN; SET LOCAL synchronous_commit = remote_apply; DELETE FROM shifts; COMMIT;
 ```
 
-The commit returns, and a check still allows. `ALTER PUBLICATION inforce_rota DROP TABLE shifts` in place of the first two lines does the same. Each was tried once, and failed at once.
+The commit returned, and a check still allowed. `ALTER PUBLICATION inforce_rota DROP TABLE shifts` in place of the first two lines does the same. Each was tried once, and failed at once.
 
 ## The cause
 
 The stream says nothing of a table outside the publication, but it moves on, and `keep_confirming` confirms wherever it has come to. Only the probe's look at the catalog notices, every 500 ms, and the feed then compares the tables again. A wait for an LSN looks at the catalog first, and so is right.
 
-## A likely fix, not tried
+## The fix
 
-In `keep_confirming`, take the LSN, then have the probe look at the catalog, and only then confirm. The change to the catalog is visible before any later write to that table can commit, so the look would see it. That adds one query to each confirmation, on the connection that waits share, so time both kinds of commit with it.
+`keep_confirming` takes the LSN, looks at the catalog, and only then confirms. The change to the catalog is visible before any later write to that table can commit, so the look sees it. That adds one query to each confirmation, which we have not timed.
+The test is `a_commit_waits_for_the_feed_even_if_its_table_has_just_been_replaced`.
+
+## What remains
+
+A transaction that opts in and itself replaces the table is invisible while it waits for the feed, so no look can see it. By reading, it is confirmed before it is in force. It has no test.

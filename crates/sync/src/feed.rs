@@ -271,7 +271,7 @@ impl<'a> Run<'a> {
         let database = self.database.clone();
         let moved_to = horizon.clone();
         tasks.spawn(async move { slots::keep_moving(&database, &name, from, &moved_to).await });
-        tasks.spawn(keep_confirming(wire.outbox, self.progress.subscribe()));
+        tasks.spawn(keep_confirming(wire.outbox, self.progress.subscribe(), self.probe.clone()));
         tasks.spawn(async move {
             loop {
                 let step = stream.next().await?;
@@ -394,6 +394,7 @@ async fn next(steps: &mut mpsc::Receiver<Step>) -> Step {
 async fn keep_confirming(
     mut outbox: Outbox,
     mut progress: watch::Receiver<Progress>,
+    probe: Arc<Probe>,
 ) -> Result<()> {
     let mut seconds = interval(Duration::from_secs(1));
     let mut confirmed = Lsn(0);
@@ -403,6 +404,10 @@ async fn keep_confirming(
             changed = progress.changed() => changed.map(|()| false)?,
         };
         let lsn = progress.borrow_and_update().map_or(Lsn(0), |it| it.lsn);
+        if lsn > confirmed {
+            // The stream also moves past commits to a table that is no longer published.
+            probe.look(lsn).await?;
+        }
         if is_due || lsn > confirmed {
             outbox.confirm(lsn, is_due).await?;
             confirmed = lsn;

@@ -81,7 +81,7 @@ impl Probe {
 
     /// The place `wanted`, or the end of the log if that comes first, and whether it is flushed.
     /// It fails if rows may have changed with no word in the stream.
-    async fn look(&self, wanted: Lsn) -> Result<(Lsn, bool)> {
+    pub(crate) async fn look(&self, wanted: Lsn) -> Result<(Lsn, bool)> {
         let row = self.ask().await?;
         ensure!(
             self.fingerprint == row.get(2),
