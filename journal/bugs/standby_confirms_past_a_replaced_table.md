@@ -19,7 +19,9 @@ The stream says nothing of a table outside the publication, but it moves on, and
 ## The fix
 
 `keep_confirming` takes the LSN, looks at the catalog, and only then confirms. The change to the catalog is visible before any later write to that table can commit, so the look sees it. That adds one query to each confirmation, which we have not timed.
-The test is `a_commit_waits_for_the_feed_even_if_its_table_has_just_been_replaced`.
+The test is `a_commit_is_not_confirmed_early_because_its_table_has_just_been_replaced`.
+
+**Cost.** Such a commit now hangs, and the feed with it. Its change is in no stream, and no snapshot shows it while it waits, so the feed can never learn it. The feed's log says to cancel the wait, after which it goes on. We had expected it to recover by itself.
 
 ## What remains
 

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use inforce_api::Lsn;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
+use tokio_postgres::error::SqlState;
 
 use crate::catalog::Layout;
 use crate::database::{Connection, TIMEOUT, Visible};
@@ -64,7 +65,11 @@ pub(crate) async fn publish(database: &Connection, name: &str, layouts: &[Layout
     };
     // The stream would lack what an open transaction had written before.
     let locked = format!("SET LOCAL lock_timeout = '1s'; LOCK {tables} IN SHARE MODE; {command}");
-    database.batch_execute(&locked).await.with_context(|| format!("cannot run `{command}`"))
+    database.batch_execute(&locked).await.map_err(|error| {
+        let is_locked = error.code() == Some(&SqlState::LOCK_NOT_AVAILABLE);
+        let advice = if is_locked { ", so cancel any commit that waits for this feed" } else { "" };
+        anyhow::Error::new(error).context(format!("cannot run `{command}`{advice}"))
+    })
 }
 
 pub(crate) async fn drop_lasting(database: &Connection, name: &str) -> Result<()> {

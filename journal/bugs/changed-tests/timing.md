@@ -7,4 +7,5 @@ Receipts [gained a field](../../naming-a-slow-write.md) that differs from run to
 | The cluster tests of `receipts::` | They leave out `timing`, as they do `waited_ms`, before they compare two replies. |
 | The cluster tests of `budgets::owners::` | They leave out the five phases' microseconds. `waited_for` is still compared, so a name that leaked would show. |
 | The SDKs' `test_writes.py` and `test_fake.py` | They leave out `timing` too. |
+| `the_operators_pages_work_as_printed` | It strikes off `unknown-servers` after its `excuse`. It also waits 3 s after its change of roster, since a guard has now had sessions there, and for 2 s no removal is then verified (L5). |
 | `schemathesis_finds_no_server_error` | The fuzzer took the server's name from a slow write's receipt and revoked it, as root may. That server must now refuse if the audit trail shows this, and allow otherwise. A server that starts afterwards must allow. |

@@ -52,7 +52,7 @@ pub(crate) async fn run(Args { member, force, operator }: Args, output: Output) 
         };
         text += &format!(
             "\nA new history begins from the log of {founder}. {loss}: repeat any recent \
-             revocations."
+             revocations.\nNo removal is verified until you run `inforce strike-off unknown-servers`."
         );
     }
     let json =

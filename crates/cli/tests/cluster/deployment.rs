@@ -43,6 +43,8 @@ async fn the_operators_pages_work_as_printed() {
     restart_everything(&mut admin, &mut runbook, &mut nodes).await;
     lose_every_disk(&mut admin, &mut runbook).await;
     lose_two_nodes(&mut admin, &mut nodes).await;
+    // L5: for 2 s after a change of roster, the nodes cannot be sure that every session has closed.
+    admin.run("sleep 3").await;
     admin.run("everywhere cy allow; inforce revoke cy read ward/4; everywhere cy deny").await;
     admin.run("ssh web-1 systemctl is-active inforce-probe").await;
     admin.exit().await;
@@ -136,6 +138,7 @@ async fn lose_two_nodes(admin: &mut Shell, nodes: &mut Page<'_>) {
     admin.run(disaster).await;
     nodes.take("A node that waits").replay(admin).await;
     admin.run("everywhere cy allow; ssh node-4 systemctl start inforce-node").await;
+    admin.run("inforce strike-off unknown-servers").await;
     let said = nodes.take("Adding, removing and replacing").replay(admin).await;
     assert!(said.contains("The roster is node-1, node-2, node-3, node-4, node-6."), "{said}");
 }

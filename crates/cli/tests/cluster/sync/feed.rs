@@ -296,25 +296,32 @@ async fn a_commit_that_waits_for_the_feed_returns_once_it_is_back() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
-async fn a_commit_waits_for_the_feed_even_if_its_table_has_just_been_replaced() {
-    let scene = Scene::start(0).await;
-    let _feed = scene.feed("one").await;
-    scene.wait_for_standbys("inforce_rota");
-    let session = scene.database.connect().await.unwrap();
-    let commit = async |mode: &str, statements: &str| {
-        let statements = format!("SET LOCAL synchronous_commit = {mode}; {statements}");
-        let ended = timeout(crate::harness::TIMEOUT, session.batch_execute(&statements));
-        ended.await.unwrap().unwrap();
-    };
+async fn a_commit_is_not_confirmed_early_because_its_table_has_just_been_replaced() {
     for change in [
         "ALTER PUBLICATION inforce_rota DROP TABLE shifts",
         "CREATE TABLE new (LIKE shifts INCLUDING ALL); INSERT INTO new SELECT * FROM shifts; \
          ALTER TABLE shifts RENAME TO old; ALTER TABLE new RENAME TO shifts",
     ] {
-        commit("remote_apply", "INSERT INTO shifts (nurse, ward) VALUES ('ana', 4)").await;
-        assert_eq!(scene.tuples().await, ["user:ana nurse ward:4"]);
-        commit("local", change).await;
-        commit("remote_apply", "DELETE FROM shifts").await;
+        let scene = Scene::start(0).await;
+        let feed = scene.feed("one").await;
+        scene.commit("INSERT INTO shifts (nurse, ward) VALUES ('ana', 4)").await;
+        scene.wait_for_standbys("inforce_rota");
+        let session = scene.database.connect().await.unwrap();
+        let change = format!("SET LOCAL synchronous_commit = local; {change}");
+        session.batch_execute(&change).await.unwrap();
+        let delete = "SET LOCAL synchronous_commit = remote_apply; DELETE FROM shifts";
+        let mut commit = Box::pin(session.batch_execute(delete));
+        // It returns if the feed has published the table first. Otherwise each waits for the other.
+        tokio::select! {
+            ended = &mut commit => ended.unwrap(),
+            _ = logged(&feed, "cancel any commit that waits") => {
+                scene.database.run(
+                    "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'",
+                );
+                commit.await.unwrap();
+                scene.commit("SELECT").await;
+            }
+        }
         assert_eq!(scene.tuples().await, [""; 0], "{change}");
     }
 }
