@@ -175,6 +175,12 @@ impl Reading {
         self.add([Topic::STORES, Topic::BINDINGS].map(Bits::from));
     }
 
+    /// Whether that has been noted.
+    pub fn has_noted_stores(&self) -> bool {
+        let Bits(key, bits) = Topic::STORES.into();
+        self.bits.lock().get(&key).is_some_and(|noted| noted & bits == bits)
+    }
+
     /// Notes what `changes` depend on of those.
     pub fn note_changes(&self, changes: &[Op<'_>]) {
         let has_memberships =

@@ -104,8 +104,9 @@ impl Planner {
         self.reading.note_topic(RightsOf::Administrator(actor).into());
         self.reading.note_topic(RightsOf::AnyProvisioner.into());
         let standing = self.fork.0.standing(actor, changes.iter().map(Op::most_growth).sum());
+        let minds_stores = self.reading.has_noted_stores();
         let reads = if is_last { self.reading.finish() } else { ReadSet::default() };
-        let hold = Hold::new(self.fork, changes);
+        let hold = Hold::new(self.fork, changes, minds_stores);
         Plan { course, hold, reads, standing, watch: self.watch, is_spoilt: false }
     }
 
