@@ -19,4 +19,8 @@ Of the 6 spoilt plans that we traced while additions were held back, 5 met a cha
 
 **What changed.** [The receipt and the plan are cheaper](../cheaper-receipts.md), and the stage now runs with most of the machine to itself. Its bounds, load and seed are as they were.
 
+**It then failed on an idle machine too**, in 4 runs of 4, on 32 cores of a Xeon whose host withheld about a quarter of what it used. The large requests took 3.9 to 5.4 s. Retiring a model and deleting a store counted as removals, so they were never held back, and spoilt plan after plan.
+They now wait as additions do, for 500 ms at most, and from the first spoilt plan on. That is a trade: an offboarding matters more than tidying up, and lock-outs wait behind its one entry if it starves. Removals of facts and rollbacks still never wait.
+The tests' build also optimizes the index and the ledger fully. With both changes the next run passed, with a longest timed wait of about 2 s, but one request that met a fault still took 4.2 s. We did not time the two changes apart.
+
 **What would mend it.** A plan could ignore the stores if its subjects hold no tuples. That helps this load, but few real offboardings, and a mistake there gives a wrong answer. Planning again only what was touched [was turned down](../starved-requests.md#the-options).

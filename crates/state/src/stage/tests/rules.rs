@@ -255,6 +255,22 @@ fn g6_a_writer_who_keeps_undoing_a_removal_waits_and_no_removal_does() {
 }
 
 #[test]
+fn g6_a_stores_end_waits_only_for_a_plan_that_it_would_spoil() {
+    let deletion = write([json!({"op": "delete_store", "store": "docs"})]);
+    let removals = [(of("revoke_all", "ana"), true), (on_ward("revoke", "ana"), false)];
+    for (removal, waits) in removals {
+        let mut leader = Leader::new();
+        leader.given([on_ward("grant", "ana")]);
+        let mut job = Job::with_stage(write([removal]), 0);
+        let last = leader.prepare(&mut job);
+        leader.given([on_ward("revoke", "ana")]);
+        assert!(leader.log(&last).is_empty(), "the plan is spoilt");
+        leader.prepare(&mut job);
+        assert_eq!(job.hold().unwrap().holds_back(&deletion), waits);
+    }
+}
+
+#[test]
 fn a_name_that_only_a_stage_has_is_unknown_until_somebody_uses_it() {
     let mut leader = Leader::new();
     let lock_out = |name| {
