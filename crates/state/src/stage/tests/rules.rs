@@ -261,9 +261,9 @@ fn g6_a_stores_end_waits_only_for_a_plan_that_it_would_spoil() {
     for (removal, waits) in removals {
         let mut leader = Leader::new();
         leader.given([on_ward("grant", "ana")]);
-        let mut job = Job::with_stage(write([removal]), 0);
+        let mut job = Job::with_stage(write([removal, on_ward("revoke", "bo")]), 0);
         let last = leader.prepare(&mut job);
-        leader.given([on_ward("revoke", "ana")]);
+        leader.given([on_ward("grant", "bo")]);
         assert!(leader.log(&last).is_empty(), "the plan is spoilt");
         leader.prepare(&mut job);
         assert_eq!(job.hold().unwrap().holds_back(&deletion), waits);
