@@ -243,6 +243,8 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Release 0.2 on one machine](runs/release-0.2-one-machine.md) | each benchmark in turns with 0.1 |
 | [Figures of earlier builds](runs/earlier-figures.md) | what the performance page said before 0.2 |
 | [Where the time of a write goes](where-the-time-goes.md) | each phase of a write on 106 machines, beside the limit |
+| [An hour at 300 million facts](the-hour.md) | its first half, with nodes killed on the way |
+| [The tuned build against 0.3](runs/tuned-figures.md) | waits, checks without a clock and writes on 32 cores |
 | [The new loop, proofs and storage against 0.3](runs/new-loop-and-storage.md) | alternating runs on an idle machine, and a collapse that the benchmark caused |
 | [The cadence, crowds and slices on 32 cores](runs/cadence-and-crowds.md) | single runs on a busy host, and a collapse of private caches |
 | [Release 0.3 against the next targets](baseline-0.3.md) | checks without a clock, waits under stalls and overload, writes and storage |

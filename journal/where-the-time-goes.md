@@ -117,3 +117,58 @@ No answer was stale or wrong. In the first column, the scenario of bursts waited
 8. What do 10,000 servers wait in a storm, beside `b8d87f4a` on the same machines, near and with half of the sites 80 ms away?
 9. With default settings, are all 2 million checks a second made, and what does one cost, with witnesses and without?
 10. What do a rolling upgrade from 0.3, and the loss of the leader and one more node, cost under load?
+
+## Ten sites first
+
+A fifth of the fleet was enough to find what broke: 5 nodes, and 10 sites of 3 relays on 30 machines, with 400,000 checks a second. Each cell is one run of 12 s, and the two columns had different hosts.
+
+| a write's p50/p99 | `79a578e2` | `8f739f68` |
+| --- | --- | --- |
+| 240 servers with witnesses, a proof for 10 checks | 97/207 | 137/272 |
+| the same with a proof for each check | 98/178, with 63% of the checks made | |
+| 2,000 servers with witnesses | 273/373, and **14,130 healthy checks refused** of 4.8 million | 312/1,912, and 1 refused |
+| 2,000 servers, `steady` | 99/182 | |
+| 240 servers, `steady`, as nodes and relays are upgraded from 0.3; as the agents are | | 63/121; 77/139, with no refusal, and 186 at the longest |
+
+The first column showed servers that [lost their witnesses at each stall](late-proofs.md) and fell on the nodes, and caches that [kept going back to a starved relay](the-cadence-of-relays.md). In the second run of 2,000, one host withheld about 80% of its machine, whose 67 servers are missing from the counts. The median write waited 263 ms for servers, half of the time for that machine's relay.
+
+## After the cadence, at `3d1517f6`
+
+These were 106 more machines of the same kind, with 200,000 grants. The new build had no LTO, and 0.3 had. So the servers, the sites and the checks were at the target's size, and the facts and the rate of changes were not. The two builds took turns:
+
+| a storm of 10,000 servers, `steady` | first | second | third, with `--trace` |
+| --- | --- | --- | --- |
+| the new build, p50/p99 | 154/273 | 166/283 | 150/213 |
+| `b8d87f4a` | 228/659 | 216/1,033 | 206/4,484, and 15% of healthy checks refused |
+
+The ratio of the middle p99s is 0.26, against a target of a half. The goal of 125 is missed. No other run refused on a healthy server, and no answer was stale or wrong.
+
+| | 0.3, `steady` | new, `steady` | new, default clock | new, witnesses |
+| --- | --- | --- | --- | --- |
+| servers; sites; checks to a proof | 10,000; 50 | 10,000; 50 | 10,000; 50; 10 | 1,200; 33; 10 |
+| the wait, p50/p99; the limit is 9/35 | 206/4,484 | 150/213 | 293/675 | 153/258 |
+| the first server has it | 40; 753 | 25; 26 | 77; 448 | 33; 103 |
+| half of them | 50; 793 | 39; 41 | 90; 463 | 41; 111 |
+| nine in ten | 61; 1,028 | 51; 54 | 105; 476 | 50; 121 |
+| the last | 146; 2,336 | 138; 225 | 256; 657 | 119; 229 |
+| the reply | 201; 4,059 | 150; 234 | 292; 682 | 154; 272 |
+| by the receipts: queue, commit, servers, outside the node | | 3, 20, 117, 7 | 17, 50, 191, 9 | 11, 17, 107, 13 |
+| the tail was mostly: a stalled machine; a server that was late otherwise | 41%; 22% | 74%; 26% | 59%; 40% | 57%; 30% |
+| a failed server; the reports and vouches | 28%; 9% | 0%; 0% | 1%; 0% | 4%; 9% |
+| the usual servers' machine: programs, kernel, disk, idle, withheld, % | 9, 17, 0, 59, 14 | 9, 14, 0, 58, 18 | 16, 24, 0, 40, 18 | 6, 17, 0, 60, 16 |
+| the machine that was most often last: how often; its cores withheld | 16%; 49% | 27%; 73% | 26%; 68% | 48%; 62% |
+| a node's incoming TCP packets a second, thousands | 62 to 111 | 65 to 71 | 75 to 98 | 59 to 65 |
+| its datagrams, thousands | | | 5 to 14 | 0.2 |
+| a check's call, p50/p99 | 0.001/0.06 | 0.001/0.013 | 20/92 | 2.8/55 |
+| due checks that were made | 98% | 100% | 116% | 100% |
+
+The 116% is a backlog from before the storm, so checks in that run were up to 11 s behind their schedule at p99. The earlier default run had a proof for each check and other hosts, so its 533/935 cannot be compared with this one.
+
+When the leader and one more node were frozen for 6 s under 10,000 `steady` servers, the longest write took 574 ms, against a target of 500. Nothing was refused. That is one run.
+
+- **The tail is now the hosts' stalls.** Nine servers in ten have a write after 51 ms, and the last takes 87 more, on machines that lose half to three quarters of their cores. The reply then follows in 12 ms, where 0.3 took 55.
+- **The cadence did not bring a node's packets down to its budget.** It counts 12,000 messages a second, and the kernel counted five times as many packets. We did not separate the log's ranges and TCP's acknowledgements from those.
+- **The commit takes 17 to 20 ms against a limit of 3.** It is the largest part that is ours, and we have not traced it.
+- **Not run:** distant sites, 10,000 servers with witnesses, an upgrade at that size, and 60 million grants with this build.
+
+All the clusters of this round of questions took about 255 core-hours, of which [the half hour at 300 million facts](the-hour.md) took about 50.
