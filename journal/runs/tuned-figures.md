@@ -56,3 +56,21 @@ The new build is `4fa697cb`. **Single writes at the highest rate have become slo
 | the nodes' CPU time for each, µs | 138, 146, 139 | 170, 166, 163 | 1.19 | |
 | SCIM's creations a second, thousands | 14.8, 13.7, 14.4 | 15.4, 15.8, 15.9 | 1.10 | 3 |
 | its deactivations | 13.2, 12.0, 12.3 | 19.6, 17.9, 18.0 | 1.46 | 3 |
+
+## A killed leader
+
+    inforce-lab bench writes peak --grants 10000000 --length 10s --servers 2
+
+The new build is `3fd1d210`.
+
+| | 0.3 | new | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| the import, s | 17.4, 18.3, 17.1 | 16.3, 17.4, 15.0 | 0.94 | 0.4 |
+| written for it by a node, MB | 461, 503, 492 | 450, 459, 452 | 0.92 | 0.15 |
+| written by a node at 5,000 a second, MB/s | 10.6, 15.9, 16.2 | 3.2, 3.4, 4.3 | 0.21 | 0.05 |
+| the nodes' cores meanwhile | 6.0, 5.9, 6.1 | 4.1, 4.5, 4.0 | 0.68 | |
+| p99 when the leader is killed | 203, 97, 90 | 9.7, 10.0, 7.0 | 0.10 | |
+| the longest wait then | 265, 149, 144 | 38, 46, 42 | 0.28 | 0.25 |
+| p99 when it returns | 259, 259, 258 | 13.0, 12.8, 9.8 | 0.05 | 0.25 |
+| a killed follower serves again, s | 2.14, 2.14, 2.13 | 2.08, 2.05, 2.06 | 0.96 | 0.25 |
+| a new agent answers | 184, 178, 183 | 185, 195, 163 | 1.01 | 0.25 |
