@@ -9,3 +9,4 @@ Receipts [gained a field](../../naming-a-slow-write.md) that differs from run to
 | The SDKs' `test_writes.py` and `test_fake.py` | They leave out `timing` too. |
 | `the_operators_pages_work_as_printed` | It strikes off `unknown-servers` after its `excuse`. It also waits 3 s after its change of roster, since a guard has now had sessions there, and for 2 s no removal is then verified (L5). |
 | `schemathesis_finds_no_server_error` | The fuzzer took the server's name from a slow write's receipt and revoked it, as root may. That server must now refuse if the audit trail shows this, and allow otherwise. A server that starts afterwards must allow. |
+| `a_node_writes_little_for_a_few_changes_to_a_large_state` | It waits until no draft is left before it starts to count. Once, a whole base arrived 3 s after the import, and we took it for the import's own. Its bound stands. |

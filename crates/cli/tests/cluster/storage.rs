@@ -99,6 +99,17 @@ async fn a_node_writes_little_for_a_few_changes_to_a_large_state() {
     };
     // So that the import's own snapshots are over.
     change(200).await;
+    // Its base is written in the background, which takes seconds on a busy machine.
+    let has_draft = || {
+        let dirs = fs::read_dir(data).unwrap().flatten();
+        let mut files = dirs.flat_map(|dir| fs::read_dir(dir.path())).flatten().flatten();
+        files.any(|it| it.file_name().to_string_lossy().starts_with("draft-"))
+    };
+    eventually("the import's base is written", async || {
+        change(50).await;
+        !has_draft()
+    })
+    .await;
 
     let before = Files::under(data);
     change(200).await;
