@@ -12,6 +12,7 @@ If you read one page here, read [leases from a majority](majority-leases.md).
 
 Below its opening, a page is of its time: its figures are those of the commit that it names, and are never updated.
 [docs/performance.md](../docs/performance.md) has the latest ones, and [the end of this page](#reading-older-pages) explains older words and tools.
+A last section called "Fine points" has exact rules and limits that are too detailed for the manual.
 Most pages were written before [the bugs in journal/bugs](bugs/README.md) were found. Where a page of a bug and a page of a decision disagree, as about what is left open, the bug's page is the later.
 
 ## Leases and the feed

@@ -63,3 +63,14 @@ A node cannot tell a stranger from somebody who was appointed a moment ago throu
 which is an entry. Anybody with an account at the identity provider could thus grow the log. Our first fix waited 200 ms, applied as
 far as any peer had vouched, and judged again. A vouch that was delayed for longer cost a new administrator a wrong 403. Now the node asks
 the leader for a read index, which a round of heartbeats confirms and no entry records. One is on its way at a time, however many strangers ask.
+
+## Fine points of release 0.4
+
+- **Limits.** After 100,000 changes of rights within 65 minutes, further ones get `no_room`, except dismissals and revocations of tokens. An administrator who has over 20,000 memberships, counting those of their groups, also counts as locked out.
+- **The provider as a subject.** Only an operator may suspend the identity provider itself, or join it to a group. A name that is in a group cannot be made a provider.
+- **Issuers.** Each token records up to 8: its issuer, the issuer of that person's token, and so on. A token that follows over 64 replacements knows the earliest only as a range of ids. So it also ends if you revoke, under one of its issuers' names, any id in that range that no token has now. Nobody gets the right `provision` while they hold a token from an issuer other than root.
+- **ID tokens.** Nodes recognise them by `at_hash` and `c_hash`. They also go by a `nonce` or an `azp` that is the audience, unless the token has `scope`, `scp` or the header `typ: at+jwt`. A token that names another purpose gets a 401. That is one with `events`, or whose `typ`, `type`, `token_use`, `token_type` or `token_name` is `id`, `refresh`, `offline`, `logout`, or a type such as `logout+jwt` that is not an access token's. Spellings such as `tokenType: refresh-token` count too. So does a token that `cnf` binds to a key, since nodes take no proof of that key.
+- **The provider's keys** are fetched at most every 5 s. A node follows up to 5 redirects, though never away from https, and leaves out a key whose `use`, `key_ops` or `alg` is not for signatures. Until it can fetch them, a token with an unknown key gets a 503, which clients retry.
+- **Which user an administrator is.** Appointing somebody again without `--user` or `--outside-directory` keeps the earlier choice, and nobody can change their own. An administrator who has a user's name, in any case, counts as that user, even with `--outside-directory`. One whose name is one user's `userName` and another's `externalId` is unidentified. Once the provider has sent a user, an unidentified appointment is refused.
+- **A provider without `--outside-directory`** must be the only holder of `provision`, have no other right, be in no group and use an API token. Nobody can then sign in under its name, and joining somebody to `scim/deactivated` by hand needs `operate`. Once anybody else has deactivated a user, such a provider can only look up users and groups, and remove them.
+- **A deactivated administrator's name.** If the name is already another user's `externalId` when its holder is deleted or renamed, inforce suspends it. The provider also gets a 409 for an `externalId` that names both an administrator and a group with members. Nobody can be appointed under a deactivated user's `externalId`.

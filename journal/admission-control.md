@@ -86,3 +86,25 @@ on 32 cores, 2 runs each. No healthy server refused a check in any run.
 **The impostor is not stopped, only bounded.** It behaves until it has leases, and then fails exactly as an honest server with a 700 ms stall does. Suppressing
 it sooner would suppress honest servers too, and few refusals matter more than short waits. `status` names it, and revoking its certificate ends it.
 Since then, [a server without credit cannot renew through a stall](suppression.md), which brought that p99 to about 300 ms.
+
+## Fine points of release 0.4
+
+Nodes and relays have the same limits. A *name* is that of a certificate, and the figures for each name grow with `--caches-per-server`.
+
+| what | limit |
+| --- | --- |
+| file descriptors | 512 are reserved for the log, or 25% if there are under 2,048 |
+| handshakes | 1/12 of the file descriptors, up to 8,192, for 5 s each. When all are taken, one with no ClientHello is dropped after 50 ms, and any other after 500 ms more. The last quarter are for proven members, 16 for each name but a node's |
+| links, for each name but a node's | 64 of each purpose |
+| links, in all but relays' | the remaining file descriptors, up to 131,072. That is 51,371 of the usual 65,536 |
+| new incarnations | for each name, 128 at once and then 32 a second; in all, 100,000 and 1,000 a second |
+| downloads, for each name | an equal share of the bandwidth. Beyond 8 GiB at once and 32 MiB a second, only 512 KiB may be under way, on 8 links |
+| new snapshots, for each name | 64 at once and then one in 10 s. Beyond that, it gets the same one for 20 s |
+| samples of a snapshot | 4 of 512 KiB for each download |
+| messages, for each name | 20,000 a second, besides 2 for each range that it was sent. A link is closed once 1,024 answers wait to be read |
+| a cache's message | 256 bytes, and on average twice that with TLS. A request for a certificate may have 16 KiB |
+| enrolments and renewals | 1 a second for each name at each node, and 100,000 enrolments in 8 days. The log remembers 64 keys for each of 90,000 to 100,000 names |
+| an agent's share port | 128 handshakes, 32 links, and 2 for each name |
+
+- **What strangers can take.** Frames that ask for nothing are charged to nobody, and the HTTP port's TLS handshakes share one thread with `/healthz`. Strangers can also slow the thread for nodes' and relays' handshakes. Open links run on other threads.
+- **Unfinished handshakes.** A stolen server's key can keep 16 of the places for handshakes, and a node's key all of them, so revoke it. A member whose clock is over 1 hour wrong gets no new link while strangers crowd the port.

@@ -139,3 +139,12 @@ These costs are for a trail of 1 hour at 500 changes a second. Each request had 
 
 The table came from `cargo bench -p inforce-audit`. Nothing ran that benchmark, so it was deleted.
 It was last in `a6aca4c`, and the format of a segment has not changed since.
+
+## Fine points of release 0.4
+
+- **Entries.** A rejected request may appear again when it is retried. `in_force_by` appears within about 0.4 s. One wrong clock makes it early by at most the delay between nodes.
+- **Times.** An entry's time is the leader's. If the nodes' clocks were over 1 s apart, `--until` also finds the entries that are dated later, but may have come before that time. `audit explain` gives an error if such an entry may have come before its time or after. A trim may get a 503 while the nodes cannot tell the time.
+- **`audit explain --store`** gives an error if the model of that time has been retired and trimmed, if the check reaches over 8,192 objects, or if a tuple on the way may have had a condition.
+- **The chain.** Each entry's hash is the BLAKE3 hash of its record, keyed with the previous hash. At the start of a file, the key also covers the previous entry's position and time. An anchor does not cover its last entry's `in_force_by`. `audit verify` waits for a node that is fetching volumes, and exits with 75 if that takes too long.
+- **Sizes.** A volume has about 8 MiB or 1 day. Writes wait for the trail only if it falls 256 MiB behind. An export that a trim overtakes fails.
+- **A watch.** Changes or effects are omitted beyond 128 MiB of JSON, or 32 MiB for effects on roles. A search still finds them.

@@ -87,3 +87,7 @@ The price is that a batch cannot mix stores, and that a request with a context m
 
 The fake's ledger checks the types of conditions, so every SDK carries CEL whether or not it is used. Each native library now takes 8.8 to 9.1 MB,
 against 4.4 to 4.8 MB when [the fake](the-fake.md) was first built, before conditions.
+
+## Fine points of release 0.4
+
+- **What the SDKs lack.** Use Rust or the HTTP API to mix stores and grants in one call, for `strict` writes, or for `bind_groups`. C takes each request as JSON, with an `id` of your own. In Node, an option that a call does not have is an error.

@@ -56,3 +56,8 @@ being the list's most frequent name, after days of alerts; the audit trail still
 
 The alerts read times from the replicated list. A counter on the node that took the request is lost if that node dies before
 a scrape, and a count of unreviewed accesses misses one that an accomplice reviews within seconds.
+
+## Fine points of release 0.4
+
+- **Scoped administrators.** Granting a role that includes the right needs `change` too. Because the right holds in every store, once there is a store, a scoped administrator cannot move a `type:id`, or a resource with others under it, to where somebody more may break its glass.
+- **A full list** drops reviewed accesses first, and then the oldest of the person who has most.

@@ -160,3 +160,14 @@ the peak of the process counted 2 attacks of about 410 MiB each, because the all
 We first gave each attack a new node. A second reader found that this would miss a leak after a disconnection, and asked for a check that the memory comes back.
 That check alone is enough, so the test keeps its one node and its limit, and waits for the memory between callers. In 8 runs the node then grew by at most 430 MiB.
 Attacks that follow each other at once still take a node above one caller's budget for some seconds, within the node's own bound.
+
+## Fine points of release 0.4
+
+- **The state's estimate** counts 8 bytes for each expiry. Each SCIM user adds her name's length plus 54 bytes, as room for her deactivation. The request that crosses the ceiling applies whole. A full state takes any SCIM request that adds nothing. From 17,000 MB or 251 million names, it takes only removals and SCIM's deactivations.
+- **Allowances.** Requests that are already on their way can exceed an allowance, and a dismissal resets it. A request counts in the log for its length plus 64 bytes. A scoped administrator's request must fit even if all its names were new, which takes about 250 bytes a grant. What that administrator removes is credited back. An expiry counts for 200 bytes here. Once all expiries together take 87.5% of the ceiling, a scoped administrator can add them only from the extra 1 MB.
+- **A caller's memory.** One caller may hold as much as stays free in its pool. Of that, messages of over 64 KiB may take 384 MiB at a node and 192 MiB at an agent. So a node's clients hold at most 2,112 MiB and an agent's 544 MiB, plus 256 KiB for each caller. A request counts about 7 KiB, a watcher 6 MiB or the size of its page, and an export or a backup 80 MiB. Each download or watch ends when its caller's right does.
+- **What is not counted.** Each connection takes about 200 KiB more, and exports [can keep more alive](../docs/security-gaps.md#floods-and-exhaustion). Work in progress, such as parsing a large body, is not counted either, but [a question about access](../docs/queries.md) has a limit of its own. Only 2 jobs of each kind run at once, and callers take turns. Freed memory is given back after about 4 s.
+- **Evictions.** Strangers may have 4,096 connections. When all are taken, a new connection evicts the strangers' oldest. If strangers have no more than an eighth, it evicts a connection of the caller who has the most. None is evicted in its first 250 ms.
+- **CPU time.** An audit record takes time that grows with the memberships and tuples that its request removes, and no limit counts those.
+- **An export** is cut off when it keeps alive the size of the state, or 64 MiB if that is more. All exports together keep no more than the oldest one does.
+- **A scoped administrator's share** begins at 109 MB a day with the default ceiling. That is about 500,000 facts, whose expiry holds up changes to models for a few seconds, and many days' shares can expire together.

@@ -97,3 +97,11 @@ It also demands that no denial hides an error which could have gone either way. 
 
 **Wrong guesses.** A depth of 32 looked safe on any stack, but took over 256 KiB; a thread with less now borrows a stack. Parsing with the first library looked like enough of a guard for the second,
 whose own macro `optMap` doubles a tree at each use: one test ran for 11 minutes before it was stopped. A limit on a request's bytes of context looked like a limit on its time, until the fuzzer sent a million one-digit values.
+
+## Fine points of release 0.4
+
+- **What a model may not use.** A model gets a 400 if it uses bytes, messages, optional values, computed keys in a map literal, `int` of a duration, or OpenFGA's `$expression`. So does one with a constant that fails, such as `duration('6months')`. If a macro goes through something that could be a scalar, wrap that in `dyn`.
+- **Regular expressions.** `matches` takes [RE2's syntax](https://github.com/google/re2/wiki/Syntax), with up to 1,000 repeats, and the flags `i`, `m` and `s` one at a time. It does not take `\x41`, `\Q…\E`, `\pL`, `[[:alpha:]]`, named groups, repeated anchors, an unescaped literal `{`, or `(?i)` beyond ASCII.
+- **Relevance.** A condition matters only if its tuple leads to the user who is being checked.
+- **Sizes.** With `inforce check --stdin`, the whole line must fit in a context's 32 KiB. A request's contexts may take 4 MiB, counting about 100 bytes more for each condition and 32 for each value.
+- **Testing.** `cargo xtask test openfga` compares our results with OpenFGA's on 20,000 random expressions.

@@ -48,3 +48,7 @@ We gave up the tenth on one machine. They may deserve another try on a network t
 | Which cipher? | ChaCha20-Poly1305. | AES-GCM would need new keys within a link's life. |
 
 So servers that reach their relay through a Kubernetes service's virtual address kept to TLS. We did not try `sendmmsg`.
+
+## Fine points of release 0.4
+
+- **The key.** Datagrams go to the UDP port that has the links' number. All who may read a server's region share its key. A datagram that is not authentic gets no reply.

@@ -68,3 +68,8 @@ So the interval was not built.
 | One node's clock is more than 5 s from the median of all the nodes' clocks. | That node uses the median instead, for expiries, tokens and the audit trail. It also raises an alert. |
 | Half of the clocks disagree with the other half, as 1 against 1 while a third node is down. | The half that has not jumped counts. A node that has been silent for 2 s has no vote. If the halves have drifted apart, or have disagreed since the nodes started, the earlier time counts, because an early expiry cannot be undone. The other half raises the alert. Checks that an expiry by the later time would change are then refused, as `expiry_overdue`. |
 | Most nodes' clocks are wrong. | Grants are revoked early if the clocks are ahead, and late if they are behind. Keep the nodes' clocks synchronised. |
+
+## Fine points of release 0.4
+
+- **While an expiry is overdue.** A question to a node waits for 6 s, and then gets a 503. A request with a precondition on that grant waits for about 3 s, and then gets the same.
+- **Wrong clocks.** A node that is over 5 s from the median uses the median, and raises an alert. If the clocks are evenly split, one that has jumped or gone back is outvoted. Otherwise [the earlier time counts](../docs/limits.md#failures).

@@ -33,3 +33,27 @@ Each filter carries one more term, which renders as `1 = 1`. It holds all the pl
 ## What it cannot see
 
 Whether a join that the user wrote is the right one, how many rows it gives, and anything in raw SQL.
+
+## Fine points of release 0.4
+
+SQLAlchemy and Django take each column's type from your model. **A type that converts its values is an error**, since the database may then spell an id otherwise than your checks do. That includes an enum of SQLAlchemy's that stores its members' names in place of their values. Give an expression that yields the id instead:
+
+| the column | give |
+| --- | --- |
+| a UUID behind a `TypeDecorator` | `type_coerce(Chart.id, Uuid)`, with `Uuid(native_uuid=False)` if PostgreSQL has it as text |
+| an enum that stores names | `cast(Chart.ward, String)` if the names are the ids, and otherwise a `case` |
+| a field of your own, in Django | `ExpressionWrapper(F("ward"), TextField())` if the stored values are the ids |
+
+Django refuses a many-to-many field or a reverse foreign key for a column that is not `many`, so give a `Subquery` if such a relation has only one row.
+
+A `select` of a `many` column may have no `LIMIT`, `OFFSET` or `DISTINCT ON` of its own, and a queryset no slice, `distinct` fields or filter on a `Window`. Put those in a subquery. It must refer to the query's row, and so must each branch of a `union` in it, if one does. Tie it by a `where` on columns, or by `OuterRef`, and not by a join or raw SQL. A subquery needs its own `.correlate(Chart)`, or `OuterRef(OuterRef("pk"))`. Your query may join the table of that column's values. If the two share more than one other table, or only that one, name those that stand for the row, as in `select(…).correlate(Chart)`.
+
+A query whose columns are not all those of one row raises `BadArgument` when it is run:
+
+| the mistake | what to do |
+| --- | --- |
+| `id` or a column is in a table that the query does not join, as when it reads an alias | Give the alias's columns. |
+| A column is in another alias of the rows' table than `id` is, or in Django lacks its prefix | Use one alias or path, or plan the column with `via`. |
+| A filter in `with_loader_criteria` does not reach an alias, or SQLAlchemy ignores the option | Set `include_aliases`, or give the alias its own filter. Give the option to the outermost statement. |
+| Django joins the rows' table twice, for two calls of `filter`, or for `values` or an aggregate | Put all conditions into one `filter`, before those. |
+| A `FilteredRelation` has a `many` column, whose `OuterRef` Django leaves on another join | Use `filter`. |

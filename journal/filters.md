@@ -58,3 +58,11 @@ The targets were 50 µs for a nurse's plan, 1 ms for 1,000 wards, and 10 ms for 
 The nurse's page is slow, and no quicker than OpenFGA's. A bare `ward = ANY(…)` on the same table took 40 ms. PostgreSQL walks the index of names and discards some 50,000 rows, where it could sort the two wards' charts.
 
 Without the comment, pages took about as long, and the doctor's was 0.2 ms quicker. So this run shows the comment's cost, and not its use.
+
+## Fine points of release 0.4
+
+- **Columns** may have any name but `id`. The text of a plan's SQL may take 16 MiB.
+- **Links** count in place of stored tuples even if the relation is not supplied. A bare relation, such as `ward`, belongs to the check's own object. A handle that has a link takes no other users for it, so make a new one when the row changes. A forgotten link is the error `missing_link`, unless the rest of the model settles the answer. `store unsupply` needs `--lift-lockout` if a block depends on the relation. A change that needs a link, or may lift a block on rows, is `unverified` too.
+- **A renamed group, where rows can block groups.** Its own tombstone under the old name blocks whoever joins later. If a model lets no group contain a group, each such newcomer gets tombstones of her own, or is suspended if the group has over 16 old names. A store that release 0.1 bound must be [bound again](../docs/blocks.md#only-some-groups) for that.
+- **SQL.** SQLite may keep a UUID as 16 bytes, or as text in either case, with or without hyphens. The first `placeholder` may be `$1` or a later number, `?` or `%s`. PostgreSQL may still scan the whole table if a filter selects far fewer rows than it expects. For `any_case`, SQL may also leave out a row that blocks a name just like the user's: one that is not ASCII, and differs only in a dot above, or in accents that hers has two to a letter. PostgreSQL overrates the cost of that test, so set `jit = off` for such queries.
+- **Cerbos.** An integer whose column states no type is listed both as a string and as a number.

@@ -74,3 +74,10 @@ These are runs of the first version's debug build, with the cluster, Node, nginx
 | The median that it adds to a short request, with `wrk` on one connection | 51 to 96 µs in nine runs, and 145 to 232 µs in the last three, when the direct requests were slower too. |
 
 The slow `curl` still got about 5 MB after the receipt. They had passed the guard before it, and lay in the buffers of loopback sockets behind it.
+
+## Fine points of release 0.4
+
+- **A 400** is for a path with a dot segment, an empty segment, an encoded slash, a backslash, a semicolon, a control character or a double encoding. It is also for a request whose subject, host or length is ambiguous, or with a header that overrides its method.
+- **Connections.** The guard closes one that shows no secret or certificate within 10 s. It resets one whose hold ends for any reason. A low limit on open files lowers `--max-connections`.
+- **In shadow**, it still demands the secret or the certificate, and an unambiguous host and length.
+- **Speed.** Requests that come together share their round trips, and the rate is the same with a trusted clock or without. Closing 10,000 connections takes 0.2 s on 8 cores.

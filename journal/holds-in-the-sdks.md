@@ -36,3 +36,8 @@ One process took its holds one after another through the conformance driver, and
 | Python, threads | 0.6 ms | 58 ms | 371 ms | 7,744 unconfirmed |
 
 A server's first hold took 80 to 200 ms. Waking Python's event loop for each revocation, and not once for a burst, took 136 ms for 1,000, and left some of 10,000 unconfirmed in its one run.
+
+## Fine points of release 0.4
+
+- **Cancelling an `async with` block** happens only if `on_revoke` has not failed, and only at asyncio's own waits, since a thread or another task would work on. The block then raises `Denied` or `NotCurrent`.
+- **`inforce hold`.** Whatever the command leaves running when it exits is ended too. `inforce hold` passes SIGUSR1 and SIGUSR2 on to the command, leaves SIGINT and SIGQUIT to it, and ends the session on SIGTERM, SIGHUP and their like. If it gets SIGKILL or crashes, its child `hold-keeper` kills them all at once. If both are killed at once, only the command itself dies with them.

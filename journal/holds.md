@@ -91,3 +91,12 @@ What a fleet without holds pays was not measured. It is a byte in each request, 
 
 3,000 seeds of the simulation missed a relay that covers holds before the nodes know of the cache (L1), and a cache that repeats no tally on a new link to the same relay. The oracle missed a hold that overlooks a departure.
 Each now has a scripted test, and is in `xtask/mutants.toml`. Overlooking only the departure's mark changes nothing, since the same delta ends the set of renewals, on which the hold rests too.
+
+## Fine points of release 0.4
+
+- **A session that is left over.** If an expiry, a reload or an earlier write has taken the hold away, its session counts against each later removal or lock-out of that person, even after a rename, or of any group, userset or link, and against each change to a role or a model. Beyond 100 such sessions on a server, the rest count against everybody's. The agent forgets such sessions when it restarts or needs room for new holds, or when their process exits or closes its shared stream. If it can see neither, as with a single hold at its HTTP port, it forgets after 1 hour.
+- **A shared stream.** At the agent's HTTP port, streams can take three quarters of the connections, and a further one gets a 429. For many holds, open one stream with `POST /v1/holds/streams`, and give each request its `stream` and a number of your own as `tag`. A revocation repeats the tag, and may arrive before `held` does. If the stream breaks or falls silent, end all its sessions at once, and delete their holds. Keep a silent stream open until they have ended. If it has closed, then for up to 1 s more than `close_within_ms`, a write that takes an undeleted hold away counts it as `unconfirmed`.
+- **A server's first hold** since it was cut off also waits for an entry in the log, and fails if the server cannot reach a node.
+- **What counts as a removal**, when a node cannot tell what became of the holds: every change, unless it provably only gives. So does a tuple with a condition, and a `join` or a tuple that leads to a suspension or a block.
+- **`unconfirmed`** is exact only if all nodes have heard the same. A request does not wait for the sessions in `revoked_earlier`.
+- **`servers_unheard`.** These servers have holds, and were fenced out before they had the request, or had to load afresh because it changed a binding in their scope. For up to 4 s after nodes restart or the roster changes, and in a retry of a request from before a change of roster, it is at least 1 if there may be such a server. They make a removal, a lock-out or a change to a role or to a store's rules `unverified`. Only a request that may end sessions counts `servers_missing`.

@@ -55,3 +55,8 @@ Raising the ceiling of an upgraded cluster would let its state outgrow servers t
 
 By estimate they count as 16.8 GB, and the state is full at 16. That is not only a constant. A region's addresses are 32 bits of words, or 34 GB, and old SDKs read them.
 A state of very small sets takes about 1.3 times its estimate, and a slow reader's pin a quarter more, so a limit of 21 GB would use all of that. A limit of 18 GB looks safe by the same reckoning, but the entry that overran a region would stop every node. It was left, since no state of that size has been run.
+
+## Fine points of release 0.4
+
+- **Order.** Batches that only give access go several at a time. One with a block, a model or any other change waits for all before it, and all after it wait.
+- **What an import leaves out.** It leaves out, with a warning, a line that would only make a standing grant or tuple end sooner or depend on a condition. It stops at one that would trade its condition or expiry for another that does not cover it, or take an action from a role.

@@ -48,3 +48,8 @@ A server that dies within 10 s of its last session is missing although nothing i
 - An agent of release 0.3 never goes on record, and no agent does before the cluster is at version 13.
 - A server's next agent knows nothing of the last one's stuck sessions, and clears them.
 - A restore or a forced `excuse` may lose entries, so it [replaces the record by a stand-in](bugs/restore_misjudges_missing_servers.md), which only an operator can strike off.
+
+## Fine points of release 0.4
+
+- **A strike-off** goes into the audit trail.
+- **A distant server.** Writes do not wait for a server whose leases end before they arrive, which is why removals are `unverified` while it has holds.

@@ -28,3 +28,9 @@ The price is that a deliberate repeat within 10 minutes of the last attempt need
 
 88 requests were sent to OpenFGA 1.23.0 and to a node. Where only OpenFGA answered, we now do too: a Read with no body, a `page_size` as a string, and unknown fields in a check's tuple.
 We still refuse text after the JSON, and unknown fields in a written or contextual tuple, since a misspelt `condition` would widen it.
+
+## Fine points of release 0.4
+
+- **What is remembered.** The nodes keep up to 900,000 writes until 10 minutes after their last attempt, and a repeat is a 400 if it would undo another administrator's change. That holds too if the first attempt was refused because its tuple existed, or did not. Any repeat of over 2,000 tuples may be a 400.
+- **Small differences.** Fields in camel case, such as `contextualTuples`, count, except in a model. Pages hold 100 items by default, and 10,000 at most. A batch's checks may share one call's limit on work. Reading a whole store scans all stores. In ReadChanges, a changed condition is a deletion and a write.
+- **`store migrate`** copies the blocks first. It keeps the store's name unless it is given `--name`, and refuses a name that is taken.

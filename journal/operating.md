@@ -129,3 +129,10 @@ Checking takes about 1.5 s for each hour of trail at 500 changes a second. So ea
 ### Why a restore from a seal is held
 
 A cluster that was restored from the same seal before, or from a copy of it, may have accepted revocations, and no file can prove that there was none.
+
+## Fine points of release 0.4
+
+- **The command line's times.** A relative `--expires` counts from the first attempt. Only `restore --until` and the certificates that you issue yourself go by your machine's clock.
+- **`--help` as a name.** Where `-h` or `--help` could be a name, as after `inforce suspend` with a cluster in the environment, the command exits with 2. `inforce help suspend` always exits with 0.
+- **`check --stdin`.** A line may set `at_least` and `wait_ms`. A refusal or an error has `reason`, `detail` and `retryable`.
+- **`status`** reports an outage once every cache has been refusing for 1 s.

@@ -35,3 +35,7 @@ Its last field was a `bool`, which is now an enum whose first two variants have 
 ## The share
 
 An owner has the daily share of any scoped administrator. A fixed quota for each store would need a size for each, and names belong to no one store.
+
+## Fine points of release 0.4
+
+- **What an owner sees.** Another store seems not to exist. A request that goes beyond their stores, or names a hidden group, gets no receipt and has no dry run. The audit trail hides the id, reason and hash of a request that also did something else. Their watch ends when a store is bound, unbound or deleted, and they must then ask again.

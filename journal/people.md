@@ -32,3 +32,9 @@ That had a consequence which the first plan missed. `leave Ana scim/deactivated`
 For the same reason the sweep passes over an active user who has a deactivated spelling, as after a change of case in 0.1: making her a person would lock her out, and lifting the deactivation would give access.
 
 A person is never forgotten, since a deleted user's deactivation and blocks stay with the name.
+
+## Fine points of release 0.4
+
+- **A denial reaches every spelling** in checks, plans, lists and holds, whether a fact mentions it or not. The provider's groups have only the provider's spelling. A grant or a membership for a new spelling of a deactivated name is a 409. A tuple is taken, and lets nobody in while the name is deactivated.
+- **Exceptions.** A name is still compared byte for byte if a provider is appointed under another spelling of it. So is one that release 0.1 let two users or a group share, and an active user's who had a deactivated spelling at the upgrade, until the provider next deactivates her.
+- **The audit trail.** In volumes that release 0.2 or 0.1 sealed, a search for a provider's user covers the lower case, and each case that a fact mentions now.

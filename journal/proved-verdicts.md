@@ -63,3 +63,29 @@ Each earlier round had added a search for the instances at hand, and the next ro
 - A name that holds nothing when it is deactivated by hand, or that a staged request or an earlier release deactivated, still counts as given up.
 
 A block on an object that only rows may have, and one that is lifted only under an older model, [were missed at first](bugs/receipt_trusts_rows_and_the_newest_model.md).
+
+## Fine points of release 0.4
+
+- **Keeping receipts.** A node keeps only its latest 64 MiB of receipts. If it has forgotten one, lags behind the other nodes, or has been busy with other receipts for 1 s, the write still succeeds, and the reply says `receipt_unavailable`.
+- **Changes that miss.** `reached_nobody` lists a `suspend` that locks no person out, and a `revoke_all` or a block of a name that nothing shows to be anybody's. It lists a block on an object that only blocks mention. It also lists a removal that removed nothing, if any of its names is unknown, and any removal from a name that the provider has given up.
+- **Whose a name is.** A name is somebody's if it is a provider's user or group, or an administrator, has members, or has had a grant, a group or a tuple other than a block. Once the provider has renamed or deleted a user or a group, the old name is nobody's whatever it holds, until the provider uses it again or it gets members. A name that was deactivated by hand stays somebody's.
+- **Who got in.** A change is listed by where it leads, whatever its relation is called. Deleting a link to a ward counts only while the ward has a block. Also listed is a tuple, a `join` or a binding that leads through two `but not`s of any model that is not retired, as an exemption or a ban from a blocked team does.
+- **Without the right `read`**, a `join` or a binding without the waiver, while the model of any [bound store](../docs/blocks.md#the-directorys-groups) subtracts memberships twice, is `unverified` too.
+
+Besides the causes that [the manual](../docs/receipts.md#what-is-unchecked) lists, these changes are unchecked:
+
+- a `leave`, an `unset_parent` or a group's suspension that spares another spelling of a name, or of a member's;
+- a block whose expiry has passed;
+- a removal from, or a block on, a provider's user whose name is in use in over 8 other cases;
+- a tuple that only an older model admits, or whose user keeps a relation that the model only subtracts;
+- a block on an object that only the rows of a supplied relation may have;
+- a block or a deletion while its store is copying the directory's groups.
+
+A change is also unchecked if its search passes a budget. For one request, the budgets cover about:
+
+- 200,000 grants, memberships and parents on other ways to the same access;
+- 5,000 resources under a revoked parent, and 100,000 suspended people;
+- 12,000 checks that meet a `but not`, or far fewer if the request has over 10,000 deletions and blocks, where a check counts once for each model that differs;
+- 250,000 memberships and tuples that `revoke_all` takes, but only about 1,000 tuples of groups once those are over 10,000.
+
+After about 1,000 findings, further ones have only their index.

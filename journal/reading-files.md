@@ -43,3 +43,11 @@ A report keeps a visible mark, `reported_subject`, because that one must survive
 
 A name such as `=1+1` must be exact for an import, and must not run in a spreadsheet. No CSV does both. So `export --csv` puts `'` before it, and an export for an import turns to JSON if any such name exists.
 The default HTTP reply stays exact, since programs keep copies of the grants from it.
+
+## Fine points of release 0.4
+
+- **The columns of a CSV file** may have any capitals. Any other column is refused, except a first one with no name that numbers the rows. Empty rows, rules such as `---` or `:--`, and repeated headers are skipped, and there are no comments.
+- **Quoting.** Besides what CSV requires, quote a name that has a control character, U+FFFD or a space at either end, or that looks like a missing value or Markdown, such as `NULL`, `#N/A` or `**ana**`. Unquoted spaces around a name are dropped if the header has them too, and are otherwise refused.
+- **Encodings.** Files are UTF-8, or UTF-16 with a byte order mark. Commands escape control characters in names, as `\u001b`. An export is exact unless it goes to a terminal.
+- **An export's form.** The file is [CSV](../docs/names.md#in-grants-files) if no grant expires, nobody is locked out, no provider has sent a user and no name starts like a formula. Its header is then `"subject",action,resource`, and an empty line ends it. Otherwise it has one change in JSON on each line, between `{"export":"begin"}` and `{"export":"end"}`. An import refuses a file that lacks its last line. A report puts `'` before a name that starts like a formula, and `GET /v1/export` gives the report with exact names.
+- **A store's export** leaves out tuples that no model admits, unless they can deny, and tuples of a group whose name no tuple can spell. Memberships hold in the whole cluster, so an import does not begin if one is new to a group that is in use there, or that the audit trail shows to have lost a member. If the store can have blocks, the export lists all the identity provider's users, and otherwise those who are locked out. In the new cluster, [whatever denies one spelling](../docs/scim.md#letter-case) of these denies them all, for good. If the bound relation can itself be blocked, and has tombstones that can deny, the export gets a 409.

@@ -47,3 +47,9 @@ No question can be told to be slow beforehand, and more threads alone only raise
 
 Starting at the store's creation time was rejected, since leaders' clocks differ and an entry could be missed. Segments of 0.1 have no stores in their filters, and are still read.
 The first search of a sealed segment pays for decompressing and verifying all of it, which is why it misses 10 ms.
+
+## Fine points of release 0.4
+
+- **A list's order.** The rows from grants come first and then each store's, each part in byte order.
+- **Limits.** A node runs 2 to 8 of a caller's slow questions at once, depending on its cores. A page ends early after about 2 s. A node stops working on a question when its client hangs up, and refuses it as `too_complex` after 25 s, or once it holds 512 MiB more memory than the state takes on that node. An explanation in a store shows up to 256 tuples or relations.
+- **`left_out`.** `unknown_user` is for a member such as `ana#1`, whom a check takes for a userset. `too_long` also stands for a member whose name is too long for any check.

@@ -149,3 +149,22 @@ a lifted block, an ignored suspension, a model that does not wait, and an error 
 **Wrong guesses.** Judging a tuple first used the compiled plan. After a restart, one request could then compile every store's model while it held the log.
 The request fuzzer then found a model of 63 KB that held the log for 55 ms, 5 ms over its budget: it resolved the same names 10 times, and deleting a store erased all
 its plans at once. Names are now resolved once, and the sweep erases retired plans. An id derived from the position also looked unique, until imports could choose ids.
+
+## Fine points of release 0.4
+
+- **What a check explores.** A check evaluates each relation on each object once, and skips any branch that can no longer change the answer. A cycle neither grants nor blocks. If it runs through a `but not`, its branch is undecided, and a check that ends undecided is denied.
+- **A check's width** is 50,000 steps, plus 32 for each userset or link, up to 1,000,000: about 100,000 usersets. A call may take 400,000 steps beyond each check's first 256, where the steps for usersets and links count one eighth.
+- **Scoped administrators** may import no tombstone, and may not leave a user with over 12,288 memberships on the way to her plain groups. Plain groups do not count towards the levels and relations above an object. Testing those limits may take 1,000,000 reads, which is enough to move a ward of 50,000 patients. If all the new tuples name single users, a request gets 10,000 reads, plus 64 for each change. A request that needs more is refused.
+- **`model diff`** compares a sample of the users, and says so, if it would take over 4 million reads or 8 s. A model that waits for tuples to be indexed gets its 503 after 3 s.
+- **The ops that commands send:**
+
+| op | fields | effect |
+| --- | --- | --- |
+| `retire_model`, `roll_back_model` | `store`, `model` | [Retires](../docs/relations.md#changing-a-model) an older model, or the newest. |
+| `supply`, `unsupply` | `store`, `relation` | Moves a relation [into the application's rows](../docs/filters.md#links-in-checks), or back. |
+| `bind_groups` | `store`, `relation` | Follows [the directory's groups](../docs/blocks.md#the-directorys-groups), or stops if there is no `relation`. |
+| `close_store`, `open_store` | `store` | Keeps a store that has no model yet from answering while it is [being filled](../docs/queries.md#copying-a-store), and ends that. |
+| `claim_source`, `advance_source`, `drop_source` | `source` | Lets [a database](../docs/sync.md) own some relations, and keeps its cursor. |
+| `add_people` | `users` | Treats up to 250 names as [a provider's users](../docs/scim.md#letter-case), for good. Exports use it. |
+- **A scoped administrator's tuple** may not leave an object with over 768 relations above it, or a user or a group in over 768 plain groups.
+- **Words in the code.** A *label* stands for the tuples of one store, type, relation and kind of user. A tuple's *terms* are its condition's name and its own context. Its *home* is the record that holds it: a plain user's, or else the object's. A *mirror* is a copy at its other end.

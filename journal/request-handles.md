@@ -47,3 +47,7 @@ Node's promises still wait on one thread of its pool, since JavaScript cannot wa
 - **The guard** begins a proof when it has read a request's head, and uses that for the first check only, which gains next to nothing. Each later check asks whether what has been read so far may be passed on. With the request's proof, a guard that was paused would pass on what the application sent after a revocation had returned. An application may accept that, but a default may not.
 - **A hold** from an SDK makes a local check, which shares the request's proof, and then its agent makes one more. The agent cannot know that another process has a proof.
 - **The agent's port** begins a call's proof before it reads the body. All checks of that call share it.
+
+## Fine points of release 0.4
+
+- **The handle's 1 s** does not count a long wait for the cache. The agent makes one more proof for a hold.

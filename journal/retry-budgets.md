@@ -131,3 +131,9 @@ For example, if every node refuses 500 writes, each is retried about 4 times str
 
 In C, calls that overlap share one client if their `inforce_admin` has the same URLs, token, authorities and timeout.
 In Python, one background thread carries all of a process's writes. Each takes a connection, so at most half as many are under way as the process may have open files. Under gevent and eventlet too, that is a thread of the system's, and a greenlet polls for its result, which can make a call last a quarter longer.
+
+## Fine points of release 0.4
+
+- **Python** sends no more writes at once than half of the process's limit on open files.
+- **Retries.** The client moves writes of up to 64 KiB away from a frozen node. It makes up to 2,048 retries at once, and then about 100 a second. It starts no retry that has too little time left to finish. A failure gives the last refusal of any node.
+- **The outcome.** If you give your own `id`, you may have sent it before. The client then says *not applied* only if no attempt can have applied, as when a safeguard refuses the request.

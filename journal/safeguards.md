@@ -59,3 +59,8 @@ What remains is a name that has held grants and never a member. The state of suc
 | **Adopt** | Chosen. The provider gains no more than from any person whom it may rename, and locks out no member, since there is none and can be none. |
 
 Refusing a *group* fails closed: its members lack access until somebody hands the name over. So that is the default.
+
+## Fine points of release 0.4
+
+- **An offboarding looks for locked-out groups.** To find them, a request reads up to 500,000 indirect memberships, plus 6 for each change. It suspends any subject whose groups it could not follow.
+- **`lifts_lockout`** also refuses `resume scim/deactivated`. Split a request that is too large to judge, which means over 100,000 groups, or 500,000 memberships plus 6 for each change.

@@ -66,3 +66,9 @@ That is measured and not predicted, so a short model does not wait behind a burs
 
 The leader sets a timer for the next expiry, and sets it again when an earlier one is granted, or after 200 ms in case the clock was stepped. It used to poll every 50 ms.
 It also used to propose expiries blindly while one long batch hid what was due. That is gone with the long batches.
+
+## Fine points of release 0.4
+
+- **The second lane** has requests that have only `revoke`, `revoke_all`, `suspend`, `leave`, `unset_parent` and `delete_tuple`, and SCIM's removals of members, unless they are staged. SCIM's deletions of users go in the first.
+- **A staged request's pace** is the slowest server's for only 1 s from its arrival. If it has queued behind others, it then goes at the pace of the median server, for up to 2 s of its turn.
+- **An overtaken request.** If another write changes what a staged request depends on, the leader works that request out again, and writes that give access may wait for up to 500 ms meanwhile. After 10 tries it logs the request as [one entry](../docs/limits.md#what-one-request-can-cost), so no stream of writes can keep it from applying.

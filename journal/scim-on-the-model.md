@@ -101,3 +101,14 @@ was last closed: a login, a membership, a whole list of members. Only a request 
 Doors are hashed into 65,536 slots, so nothing grows with the number of people who have ever left.
 
 Left open: a stale *deactivation* still lands, which errs towards the lock; and time spent before the node, in a proxy, is invisible.
+
+## Fine points of release 0.4
+
+- **`active: null`** in a PUT deactivates the user.
+- **A rename.** Of two facts that are alike, the one that lasts longer stays. If the user or group has tuples, the new name must be a valid id.
+- **Names.** An administrator cannot give members to a present or former SCIM user. A group that an administrator made by tuples is protected like one made by `join`.
+- **After a restore.** The provider sees a `join` to `scim/deactivated`. Whoever root joins to one of the provider's groups while the cluster is held becomes the provider's member, whom it can see and remove.
+- **A request whose removals apply, although the rest is invalid,** gets a 200 for a deactivation, and the error for a group. If a removal in steps fails partway, a deleted group has already lost all that it held.
+- **Members.** A name other than the `id` is a 400, and so is an empty list to remove. A new member whose id is no longer known is left out.
+- **Searches.** A URL may end in a slash. A search's parameters have no case. One that is unknown is a 400 unless there is a `filter`. A filter may have 32 comparisons. Only `eq` on an id, a name or an email uses an index.
+- **Sizes.** What it adds or renames must fit in 250,000 changes and 64 MiB, and each new member counts as 2 changes. A page holds 1,000 resources and about 300,000 members. A group that is read by its id may have 1.5 million.

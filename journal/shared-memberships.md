@@ -52,3 +52,9 @@ within one budget for them all. OpenFGA's ReadChanges shows a bound store all th
 
 The model still decides what the bound tuples mean. A model that stops admitting them ignores them, like any other tuples, and a contextual tuple of that relation still counts for the check that brings it.
 No tuple can name a group that has a space, `#` or `:` in its name, but the members of such a group still count as members of the groups above it.
+
+## Fine points of release 0.4
+
+- **While the memberships are copied.** Unbinding may get a 503, and so may a request of `join`s for people who already have over 50,000 memberships in all. Send it again. The same goes for binding just after the last store was unbound.
+- **ReadChanges.** After a change of binding, OpenFGA's ReadChanges refuses earlier tokens, so read it from the start.
+- **A group outside the prefix.** A plan that could lose a block by leaving such a group out fails as `hidden_group`. Writing a tuple that names one needs the right `change`.

@@ -57,3 +57,8 @@ The record stays in the table, so the rules and the policy see what they saw bef
 | After a restore that lacks its use, an enrolment token works once more. | Enrolling, restoring an earlier backup, and enrolling again | True, and stays in SECURITY.md. |
 | A seal counts again in an earlier copy of the backups' directory. | Restoring from the directory, and then from its copy | True, and now in SECURITY.md. |
 | 128 snapshots can begin together. | `snapshots_that_begin_together_exceed_the_burst_and_are_paid_for_afterwards` | True, and stays in SECURITY.md. After 128 of 400 MiB, that name gets none for 22 minutes. |
+
+## Fine points of release 0.4
+
+- **A node that is cut off** answers 503 to the requests that are waiting, and to each new one after 100 ms. One that knows that it is starved or congested says so, and the SDKs turn to another.
+- **A write waits for a silent server's lease** even if the reply that granted the lease was lost.

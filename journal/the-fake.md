@@ -62,3 +62,7 @@ both paths run with an empty `/proc` and `/dev/shm` instead, in which a real cac
 - With no local cache, a call of over 1,000 questions was refused with "is the agent running?". It now has a reason of its own.
 - Go's library was `inforce_linux.syso`, which claimed every processor, and with cgo off the build failed with undefined names.
 - A test that fills a fake took 104 s under Wine, nearly all in one loop of Wine's `ntdll`. Built with fewer small allocations, it takes 1 s.
+
+## Fine points of release 0.4
+
+- **A fake** refuses without waiting, holds 64 MiB, and its `admin` has every right. A forked child gets a copy.

@@ -93,3 +93,9 @@ A kind can stop counting as one that can deny. For that, no tuple or tombstone o
 - No order is safe if the bound relation can itself be blocked, as in `define active: member but not banned`, and has tombstones that can deny. Such a store's export is refused with a 409.
 - A tuple may both deny and be blocked, as under `a: x but not y` and `b: y but not x`. The export has such a tuple twice: among the first as a tombstone, and later as it is.
 - The import stops at a tuple that can deny but that no model admits. Delete that tuple, or write a model that admits it again.
+
+## Fine points of release 0.4
+
+- **Which tuples can deny.** Two subtractions cancel out. If a model can block a group, then every membership can deny.
+- **A tombstone** keeps its tuple's condition, takes memory, and counts towards a check's limits. Lists of tuples leave it out. A later block on a group also applies to those whose membership is a tombstone.
+- **Of a bound membership.** With the right `change` you may delete or import its tombstone, which affects every bound store. A provider's removal from a group that no block names at that time leaves none. Unbinding removes the relation's tombstones with its tuples.

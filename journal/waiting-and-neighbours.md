@@ -109,3 +109,8 @@ The neighbours' leases do suffer on the crowded machine: in a rolling upgrade th
 | A neighbour follows the old nodes, and the local cache or an earlier answer has left them. | It asks the next, or refuses as `other_origin`. |
 
 The handle stays with the neighbour that answered last, and leaves one that fails alone for up to 2.5 s.
+
+## Fine points of release 0.4
+
+- **A false position.** The conclusion that a neighbour lied is wrong only if a majority of nodes has not applied the position within the 2.5 s. A handle with no local cache adopts the cluster of the first neighbour that answers, and cannot detect a false position. Once it has believed a false one, honest neighbours seem behind until you open the handle again.
+- **The wait.** With neighbours, a check keeps trying until each has been failing for 1 s. The 5 s for a restarting agent do not count the time to free the old region and to read the checkpoint.
