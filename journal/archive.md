@@ -77,3 +77,9 @@ Restoring an empty backup with all of that archive took 8.6 s and 526 MB, and th
   anyway, and a failure would leave the operator with no way to undo the mistake.
 - A surviving disk may hold entries that the archive lacks. `restore` cannot read them yet, so the operator repeats those changes by hand.
 - Damage costs the rest of its file, up to 1 hour of entries, unless a later backup passes it. Nothing scrubs the archive before a restore reads it.
+
+## Details, as of release 0.4
+
+- The archiver rereads the newest backup and all that follows it with 5% of one core at most, and every 10 s at most. It also takes a new backup if the newest is of another history. Damage costs only the records that it has hit.
+- If the newest backup was stopped before it had saved its audit segments, the archiver saves them.
+- In a held cluster, the provider's lock-outs also reach the users whom it created or renamed after `--until`. Each of its requests that created or renamed a user or a group, or removed members, has one more line in the file of `--left-out`: a `leave` of `scim/left-out/ID`. That changes no access, but has the directory follow the request.

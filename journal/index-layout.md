@@ -82,3 +82,8 @@ twelve, against 45.1 MB freshly loaded.
   and up to a second at 30 million. It comes once for every 50% of growth, so we left it, and missed that
   [it stopped a cache's renewals too](runs/bugs-found.md#by-reading-what-the-documents-admitted). Now only writes wait. A table in
   independently growing shards would remove it.
+
+## What an agent keeps, as of release 0.4
+
+Within the room that [the limits](../docs/limits.md#memory) allow, an agent keeps replaced data for 1 s, up to 8 MiB and a sixteenth of the state, so that long calls can finish.
+It abandons a slow checkpoint that keeps alive a quarter of the state, or 4 MiB if that is more, and keeps as much again of changes that the disk has not taken yet.

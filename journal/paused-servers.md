@@ -61,3 +61,10 @@ With a steady clock, the `baseline` example ran 5 times for each build, in 600 a
 - **That a cache cannot hear of its own leaving.** One that was reverted to before a restart was refused for ever, in 11 of 4,000 seeds. It now loads again.
 - **That a failed reading of the host's clock can be skipped.** The first good one then had nothing to be compared with, and 14 of 8,000 seeds were stale.
 - **That we could test `ptp_kvm`.** Our machines are guests themselves, and no kernel booted under their KVM. A throwaway driver of the same name, whose time the test advanced by each pause, showed that the device is found and read, and 4 pauses gave no stale answer. Under the name `hyperv` it was ignored.
+
+## Costs and thresholds, as of release 0.4
+
+- A server on its host's clock waits for a new lease after a pause or a step of the host's clock. Without vmclock, it also does after its agent has stalled for 0.2 s.
+- Each of its checks makes a round trip if that happens twice within 3 s, or while the guest's clock is being slowed by over 0.3%.
+- A worker without a clock sends its datagram to one steady relay or to a majority of the nodes. If a reply is late, it asks all the others.
+- The leader turns away an attempt whose node has since been silent for 0.5 s, so a freeze cannot slip in after the node's own look (N7). If the node was not paused and the client still waits, the node tries again by itself.
