@@ -55,3 +55,60 @@ The driver now reads each process's CPU clock.
 - **`slow` reports its first 6 s apart.** At first it did not, and gave a p99 of 438 ms in a run of 6 s: every slow server's first
   lapse costs a lease, and no rule can foresee it. Both figures are printed.
 - **Bytes are counted on the connections that nodes accepted**, which leaves out the leader's replication, and anything else on loopback.
+
+## The method in detail, as of release 0.4
+
+[The manual](../docs/benchmark.md) says how to run the benchmark. This section has the rest of its method.
+
+With more than 1,200 caches, the benchmark raises the priority of nodes and relays if it may, since in production they have machines of their own.
+
+### Figures of faults
+
+| figure | meaning |
+| --- | --- |
+| worst wait at a silence or a crash | For each failure, the longest wait of a change that fell due from 50 ms before it until 500 ms after. A freeze or a cut is a silence. |
+| back | The longest that a server kept checks refused or waiting after its fault had ended. |
+| onset | The first seconds beside a slow server or node, whose waits are reported apart. |
+| usual again | The first second after a fault whose median and p99 are within 1.5 and 2 times those before it. |
+| bytes | All that the nodes sent to relays and caches, by the kernel's count. |
+
+### Stalls and lost cores
+
+`--stalls hosts` treats each relay, with an equal share of the servers and their workers, as one virtual machine on a busy host. Three machines in eight are *bad*: they are stopped for 35% of the time, in random stalls that average 25 ms. The others lose 3%, in stalls of 5 ms. The nodes run freely.
+The bad hosts' calls are reported apart, and `check_call_ms` covers only the others. With `--stalls relays` only the relays stall, so it covers every server. A stalled server counts as healthy.
+
+In `cores-taken`, busy loops of the highest priority take half of the benchmark's cores for 3 s. Their time counts as the driver's.
+
+### The trace
+
+With `--trace`, a thread on each machine reads every server's position twice a millisecond. The report then follows each write: to the first healthy server that showed it, to half of them, nine in ten and the last, and to its reply.
+It puts the tail, after nine in ten, down to a stalled machine, a late server, a failure, a healthy server that was waited out, or the reports. It also says how the machines spent their time, and which were last most often. The lines `receipts` give the median of each phase that the nodes reported, and whom they named most often.
+
+Across machines, only `--trace` compares clocks, by UDP on the load's port. The run goes on if it loses a machine of servers, and the report names that machine. Its unfinished scenarios are left out of the checks, but the waits include what its loss cost.
+
+### The benchmark of writes
+
+`inforce-lab bench writes` starts 3 nodes and 3 servers for each case. The client shares their cores, and speaks HTTP/2 to the leader.
+Beside a large request, a small write is sent every 2 ms and a grant expires every 20 ms. An expiry counts until every server denies.
+
+These cases run only if you name them:
+
+| case | what it measures |
+| --- | --- |
+| `import`, `import-tuples` | `inforce import`, and the bytes that a node and an agent write for it. |
+| `impatient` | 20,000 single revocations, sent at once to all nodes. A client gives a node 250 ms (`--patience`), and then sends the same id to the next. Its patience doubles once it has tried them all. |
+| `peak` | After an import, 5,000 writes a second in an open loop to all nodes, on subjects drawn by Zipf's law. It reports the bytes written, and the waits when the leader is killed and when it returns. Then it times the starts of a node and of agents. |
+| `scim` | An identity provider creates 200,000 users, lists them all, and deactivates a tenth. |
+
+The last three check each write on up to 3 servers as soon as it is acknowledged. Such a check waits for no lease, and is counted apart if it finds none.
+
+`inforce-lab bench rejoin` imports 60 million grants, and then sends 5,000 requests a second for 70 minutes. It fails if a follower that it kills and restarts does not catch up.
+
+### The benchmarks of questions, holds and models
+
+`inforce-lab bench reads` asks about a resource that 500,000 people hold, by grants and again in a store of 2.5 million tuples.
+
+`inforce-lab bench holds` sends 500 writes a second, first without holds and then with 10,000 on each of 3 servers. The writes take no hold away, but change the records on which the holds rest. Then it suspends a group that has 20 sessions on each of 100 servers.
+
+`inforce-lab bench models grants direct hospital github gdrive` needs 76 GB. Each dataset gets a cluster with 60 million new and uneven tuples, and the clusters take 3 turns each. Objects are drawn evenly, so nearly every check misses the CPU's caches.
+With `--openfga`, that server gets the same models, tuples and deletions, and 1% of the checks, one at a time. So does an agent, over HTTP.

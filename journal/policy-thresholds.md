@@ -100,3 +100,59 @@ These are not tuned, but the speed depends on them.
 - **Caches that load together share the snapshot**, in a tree, and check each frame against a hash from the relay. A cache whose source has lost 2 s turns to the relay, if a sample shows that to be twice as quick.
 - **A starting node grants leases early.** It has only a short log to replay, and loads its reverse index in the background. The caches can go on from their checkpoints.
 - **Readers take no lock and write nothing**, so a paused worker holds up nobody.
+
+## Release 0.4
+
+These are the thresholds of release 0.4, which [the manual](../docs/policy.md) leaves out. They replace those above where the two differ.
+
+### The beat of 0.4
+
+In a stream of writes, each cache's turns come one round apart, on a *beat* that all relays keep by their wall clocks.
+
+| fleet | shortest beat |
+| --- | --- |
+| small | 12 µs for each cache |
+| large, with one agent on each machine | 5 ms |
+| large, with 128 caches or more on a machine | 14 ms |
+
+A relay tells machines apart by their addresses, and times every answer. While answers queue, the beat lengthens to 2.5 times the median delay, up to 250 ms.
+
+Every node sends a relay the changes of up to 8 KiB, so no one node can hold them up. Larger ones come from one node, which the relay leaves if it stalls or lags. Leases never wait behind data.
+
+With 13 relays or more that have caches, each sends a node one message in 0.083 ms times their number, and at least one in 25 ms (P5).
+
+### Who is behind in 0.4
+
+A server that is only slow asks again, and its next lease demands less (P1). A cache is behind if it lacks what was due a lease ago, or 100 ms ago if its lease is longer and it is near. A relay is behind if it has been unable to use its leases for 500 ms. A node also answers with an empty lease if the request took 1 s longer to arrive than those before it.
+
+### The slack of 0.4
+
+The slack is from 10 to 60 ms, or up to 150 ms if the nodes are late (P3).
+
+When most machines are short of CPU time, short leases would add to their load. So the slack is also at least 4 times the median delay of the last two rounds, and 3 times the part of a round beyond 20 ms, up to 400 ms. The relay then also gives its turns before it answers other caches' questions, and a check's round waits for its cache's turn. All is back to usual about 2 s after the load has gone.
+
+A server with `--lease` answers for less than that after its last request. One that often keeps writes waiting gets the common lease, unless `--longest-lease` has been raised.
+
+A relay without caches holds no lease, unless it is over 4 ms from the nodes and some caches keep a spare link to it.
+
+### Moves in 0.4
+
+A cache repeats an unanswered request after 500 ms. Only a distant cache's requests overlap, one every 50 ms (P4).
+
+| state | the cache | until |
+| --- | --- | --- |
+| settled | answers its home's turns | a lease is overdue, its home keeps the log from it or cannot grant, or a better relay is there |
+| searching | asks one other relay after another how it is | one answers before the home does |
+| moving | takes changes and leases from the old home and the new, so it gives nothing up | the new one has served it; it then logs why it moved |
+| homeless | has lost its link, and takes the best relay that it has | there is one |
+
+A lease is overdue halfway through its slack, so a relay's death makes no check wait. A cache may search that early only once in 16 turns, and can save up three such searches. A move to a better relay costs as much. With none left, or while its home's rounds take over 20 ms, it waits for 100 ms or three rounds.
+
+A relay is near within twice the nearest relay's round trip, and 5 ms more, or 20 ms within a site. It is *reluctant* while it is stopping, short of leases, or inside a slow node. A restart counts against it for 2 to 4 s, and each late answer adds 8 to 16 s, so no cache returns to a relay that keeps stalling.
+
+If a relay's rounds take over 20 ms, and half as long again as another's, or twice as long if those do too, about 20 of its caches leave it each second.
+
+A site's cache keeps idle links to 2 nodes of 3, or 3 of 5: its *lifelines*. It turns to them once its site's next lease is 100 ms overdue, or at once if a small site has no other relay. While its site has fewer than 2 working relays, it links to every node.
+A site of over 16 servers spares the nodes, since all sites feel their overload at once. It makes 20 dials a second, or 5 in an outage, and a lifeline is asked as rarely as once in 20 s. If its relays answer and lack leases, its checks wait for up to 400 ms, and a cache then moves only to a node that answers promptly.
+
+A cache follows several relays for longer than a move only while it needs partial leases (T12), or if its relays are too far away for a move to end in time.

@@ -325,3 +325,14 @@ Whoever truncates the file kills its readers with SIGBUS. The file's mode is 064
 | A restore | Caches that are behind the backup, at it and ahead of it, shared and private, give no answer from the old history once the new one has acknowledged a write. |
 | The archive | Every server is asked throughout a replayed restore, and never allows a person who was dismissed after the backup. The runbook's restore runs word for word. Other tests cover a lost node, a killed archiver, a gap, a chosen time, a seal, a hold across restarts, who may act during a hold, a forged backup or record, and a file torn or altered at each byte. |
 | The formats | The storage passes openraft's own test suite. 256 randomly damaged directories reopen as a prefix of what was written, or empty. 10,000 damaged messages decode or fail without a panic. |
+
+## Added by release 0.4
+
+With `--upgrade-from`, the fleet starts on an earlier release's binary, and most workers use that release's SDK. It is upgraded, goes back, and is upgraded through the rise of the cluster version, with faults on the way. No worker may be refused for a restart, and no write may fail.
+
+`Available` gives a check 3 round trips more if its site's relays have failed, or 6 within 10 s of a fault of its server or a node. If no clock is trusted, those are 5 and 8, and any other check has 3.
+
+The simulation's scene `witnesses` stops and reverts a server and its witnesses. `overload` has up to 250 caches, whose relays run short of CPU time.
+
+Further seeds of the oracle stage their requests, and [some](../lab/oracle/src/staging.rs) put expiries, restarts, models, unbindings and the sender's dismissal between the pieces. [Others](../lab/oracle/src/foundings.rs) add restores and skips.
+[Histories with odd names](../lab/oracle/src/odd_names.rs), such as guests', hold each list and verdict to the workers' own checks.
