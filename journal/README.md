@@ -2,13 +2,35 @@
 
 The journal records why inforce is built as it is. Each page is about one decision. It opens with that decision and its status, and then gives the problem,
 the options with their figures, what failed, and our wrong guesses. To learn how inforce works today, read [ARCHITECTURE.md](../ARCHITECTURE.md) instead.
-If you read one page here, read [leases from a majority](majority-leases.md).
+
+## Where to start
+
+These pages, in this order, give the decisions that shape the rest.
+
+| question | read |
+| --- | --- |
+| How can a check be local and never stale? | [Leases from a majority](majority-leases.md), then [why the rules hold](why-the-rules-hold.md) |
+| How does that reach 10,000 servers? | [The lease tree](lease-tree.md), then [the relay sets the pace](the-relay-sets-the-pace.md) |
+| What if a virtual machine is paused? | [Paused servers](paused-servers.md), then [a worker's own proof](own-proofs.md) and [witnesses](witnesses.md) |
+| How do workers read without a lock? | [The index](index-layout.md) |
+| What if a disk is lost, or a backup restored? | [Disk repair](disk-repair.md), then [founding records](founding-records.md) |
+| Why does a large request hold up no revocation? | [Planning beside the log](staging.md) |
+| When may a receipt say `verified`? | [Proved verdicts](proved-verdicts.md) |
+| How does a revocation close open sessions? | [Holds](holds.md) |
+| How is a running fleet upgraded? | [Upgrading a running fleet](rolling-upgrades.md) |
+| What limits the speed today? | [Where the time of a write goes](where-the-time-goes.md) |
+| What went wrong, and what cannot be fixed? | [The index of bugs](bugs/README.md), then [cases that no design can decide](undecidable-cases.md) |
+
+The designs that lost are patches in [attempts](attempts), which the pages below link to.
+
+## Statuses
 
 | status | means |
 | --- | --- |
 | stands | The product does this today. The page's opening names any detail that has changed since. |
 | partly replaced | Some of the decision still holds. The opening says which part, and what took the place of the rest. |
-| replaced | The product no longer does this. The page stays for its figures. |
+| replaced, removed | The product no longer does this. The page stays for its figures. |
+| built | The page is a design, and the page that it names describes what was built. |
 
 Below its opening, a page is of its time: its figures are those of the commit that it names, and are never updated.
 [docs/performance.md](../docs/performance.md) has the latest ones, and [the end of this page](#reading-older-pages) explains older words and tools.
@@ -22,7 +44,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Leases from a majority](majority-leases.md) | A cache needs leases from a majority of the nodes, and the leader has no special part. | stands, for relays, as changed by [the lease tree](lease-tree.md) |
 | [The lease tree](lease-tree.md) | Only relays hold leases from the nodes, and a cache holds a short one from a relay. Nobody is suppressed. | stands |
 | [Why the rules hold](why-the-rules-hold.md) | The manual states the safety rules, and this page argues for them. | stands |
-| [The policy's thresholds](policy-thresholds.md) | The lease tree and the beat were tuned with these values. | stands |
+| [The policy's thresholds](policy-thresholds.md) | The lease tree and the beat were tuned with these values. The last section has those of release 0.4. | stands |
 | [A fixed lease of 500 ms](lease-length.md) | The default lease was fixed at 500 ms. | replaced by [short leases](short-leases.md) and [one control loop](one-control-loop.md) |
 | [One control loop](one-control-loop.md) | Subscribers take turns, and the feeder sets the length of a lease from its round. | partly replaced by [the lease tree](lease-tree.md) |
 | [Short leases](short-leases.md) | Renewals travel with the feed of changes, so a lease can be as short as 100 ms. | partly replaced by [one control loop](one-control-loop.md) |
@@ -39,8 +61,6 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Delegated leases](delegated-leases.md) | Relays that grant leases of their own are designed on paper, and not built. | replaced |
 | [The rules of a relay](relay-rules.md) | A model shows what a relay must do if its machine can be paused or reverted. | built, in [the lease tree](lease-tree.md) |
 | [The relay's runtime](relay-runtime.md) | A thread with its own epoll gives the turns, whichever thread has news sends it on, and each server gets one share of the bandwidth. | stands |
-| [The rules of a staged request](staging-rules.md) | A model shows how a large request stays atomic among small writes, and does not starve. | checked, and not built |
-| [The rules of a relay](relay-rules.md) | A model shows what a relay must do if its machine can be paused or reverted. | checked, and not built |
 | [The rules of a staged request](staging-rules.md) | A model shows how a large request stays atomic among small writes, and does not starve. | partly replaced by [planning beside the log](staging.md) |
 | [Planning beside the log](staging.md) | The leader plans a large request on a fork, and logs the result in pieces. Small ones spend fuel, and tables grow in steps. | stands, with [guards](guards.md) |
 | [Guards and a staged directory](guards.md) | Every node watches what a plan has read, so no write stops for a commit. A provider's requests are staged too. | stands |
@@ -64,6 +84,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The cost of a turn](cost-of-a-turn.md) | One thread takes a cache's whole turn, in three system calls. | stands |
 | [A common beat](the-beat.md) | All relays keep one beat, as quick as the measured queueing allows, and their threads are staggered within it. | partly replaced by [the relay's pace](the-relay-sets-the-pace.md) |
 | [The relay sets the pace](the-relay-sets-the-pace.md) | A relay times its own turns, and gives every cache the slack that the median server needs. | stands |
+| [One link to a node for every cache of a site](lifelines.md) | A cache asks that node once its site's next lease is overdue. | stands |
 | [The pace of a cache](the-pace-of-a-cache.md) | A cache asks before it moves, and a large site spares slow nodes. | stands |
 | [The packets of a node](packets-of-a-node.md) | Among many relays a node sends fewer copies, and relays say ever less to one that is late. | partly replaced by [the cadence](the-cadence-of-relays.md) |
 | [The cadence of relays](the-cadence-of-relays.md) | A relay sends each node one message in a time that follows the number of relays, however many checks wait. | stands |
@@ -166,7 +187,6 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Starved requests](starved-requests.md) | A large request is one entry once 10 of its plans are spoilt. | stands |
 | [Undoing a mistake, with a provider](undoing.md) | The directory follows the lines that root repeats. | partly replaced by [an undo is a skip](an-undo-is-a-skip.md) |
 | [An undo is a skip](an-undo-is-a-skip.md) | The archive is replayed twice, the second time without the mistake. The release reads in the trail what was left out. | stands |
-| [One link to a node for every cache of a site](lifelines.md) | A cache asks that node once its site's next lease is overdue. | stands |
 
 ## Security
 
@@ -229,7 +249,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 
 | page | records |
 | --- | --- |
-| [The index of bugs](bugs/README.md) | each bug that was found in the search before release 0.1, with its state and its page |
+| [The index of bugs](bugs/README.md) | each bug that our searches have found, with its state and its page |
 | [What the fixes cost](bugs/costs.md) | the costs in availability, speed and capacity, and the changes to formats |
 | [Tests that changed with the fixes](bugs/README.md#changed-tests) | each existing test that a fix changed or replaced, and why |
 

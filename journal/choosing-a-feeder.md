@@ -3,7 +3,7 @@
 **Decision.** Each node measures its own delay, compares it with the other nodes', and says in every lease reply whether it is slow. Caches avoid such
 a node without trying it, and a slow leader hands over. Handshakes between nodes skip the caches' queue.
 
-**Status: stands.**
+**Status: partly replaced** by [the lease tree](lease-tree.md), in which a cache chooses a relay. A node still says when it is slow.
 
 ## The problem
 

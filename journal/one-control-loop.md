@@ -4,7 +4,7 @@
 all turns is a *round*, and the feeder gives every lease 4 rounds. A cache only backs off while its own renewal is slow, and a check waits for up to 1 s after a lapse.
 [docs/policy.md](../docs/policy.md) has the rules.
 
-**Status: stands.** It replaces [pacing.md](pacing.md), the lengths of [short-leases.md](short-leases.md), and most of [overload.md](overload.md).
+**Status: partly replaced** by [the lease tree](lease-tree.md), in which relays give the turns. It had replaced [pacing.md](pacing.md), the lengths of [short-leases.md](short-leases.md), and most of [overload.md](overload.md).
 
 All figures are ours, unless they are said to come from [the review of a6aca4c](review-of-a6aca4c.md). They are **single runs** of 5 to 12 s, taken to choose a direction.
 [The repeated runs](runs/release-0.1.md) are apart. Waits are p50/p99 in ms. *36 machines* are 5 nodes of 8 cores and 30 servers of 3, whose hosts stole up to 1.4 cores

@@ -3,7 +3,7 @@
 **Decision.** A cache that asks the nodes for leases directly asks one node at a time, in turn. A write then waits less for a silent cache, and the
 cache survives as long a stall as before.
 
-**Status: stands.** It now applies only to [fixed leases](fixed-leases.md), and to a cache whose feed has gone quiet. Otherwise
+**Status: replaced** by [the lease tree](lease-tree.md). Before that, it had come to apply only to [fixed leases](fixed-leases.md), and to a cache whose feed has gone quiet. Otherwise
 [renewals travel with the feed](short-leases.md).
 
 ## The problem

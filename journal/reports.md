@@ -2,7 +2,7 @@
 
 **Decision.** A cache reports its position only to its feeder, which passes many reports on to the other nodes in one message.
 
-**Status: stands.**
+**Status: replaced** by [the lease tree](lease-tree.md).
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **Decision.** A server's outage is charged for as long as it made writes wait. Outages add up only if they are so close together that withholding the
 server's leases would have spared the writers the next one. docs/policy.md has the rules.
 
-**Status: stands.** It replaces the flap damping of [fencing.md](fencing.md), whose definition of lateness still holds.
+**Status: replaced** by [the lease tree](lease-tree.md), which suppresses nobody. It had replaced the flap damping of [fencing.md](fencing.md), and kept its definition of lateness.
 
 ## The problem
 

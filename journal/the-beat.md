@@ -2,7 +2,7 @@
 
 **Decision.** In a stream of writes, all relays begin their rounds when the wall clock shows a multiple of one *beat*. Its length follows the queueing that the median relay measures. Their threads are [staggered over up to 14 ms](#staggering-and-slices), which came after the other sections.
 
-**Status: stands.** On one machine it is quicker than before on fewer cores, and misses every target for the wait. [The policy](../docs/policy.md#turns) has the rules. [Datagrams](datagrams.md) came with it, and have since been removed.
+**Status: partly replaced** by [the relay's pace](the-relay-sets-the-pace.md), which now sets the beat's length. On one machine it is quicker than before on fewer cores, and misses every target for the wait. [The policy](../docs/policy.md#turns) has the rules. [Datagrams](datagrams.md) came with it, and have since been removed.
 
 Unless they say otherwise, figures are **single runs** of 3 or 4 s of `inforce-lab bench steady --servers 1200 --grants 500000 --seed 5`, on an idle virtual machine of 32 cores.
 Variants followed each other on one fleet, by switches that were not kept. Its host withheld about a third of a core, and repeats of one variant differed by up to 40%. Waits are p50/p99 in ms. No answer in those runs was stale, wrong or refused.

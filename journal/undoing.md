@@ -2,7 +2,7 @@
 
 **Decision.** Each request of the provider that created, renamed or removed members has one more line in the left-out file, with the resource's id and name. The held cluster's directory follows those lines as root repeats them.
 
-**Status: stands** for `--left-out`. A mistake is now [undone by judging the later requests again](an-undo-is-a-skip.md), which needs no file.
+**Status: partly replaced.** It stands for `--left-out`. A mistake is now [undone by judging the later requests again](an-undo-is-a-skip.md), which needs no file.
 
 ## The problem
 
