@@ -74,6 +74,9 @@ With more than 1,200 caches, the benchmark raises the priority of nodes and rela
 
 ### Stalls and lost cores
 
+    inforce-lab bench steady --stalls hosts --servers 128 --workers 4 --tick 50ms --checks 10240 --sites 4 --relays 4
+    inforce-lab bench cores-taken --servers 1200 --grants 500000
+
 `--stalls hosts` treats each relay, with an equal share of the servers and their workers, as one virtual machine on a busy host. Three machines in eight are *bad*: they are stopped for 35% of the time, in random stalls that average 25 ms. The others lose 3%, in stalls of 5 ms. The nodes run freely.
 The bad hosts' calls are reported apart, and `check_call_ms` covers only the others. With `--stalls relays` only the relays stall, so it covers every server. A stalled server counts as healthy.
 
