@@ -48,8 +48,8 @@ Start here:
 Every flag can also be given as a variable (--token-file as INFORCE_TOKEN_FILE) or as a key in the
 file named by --config. A flag beats a variable, and a variable beats the file.
 
-Exit codes: 0 done or allowed, 1 failed or denied, 2 bad usage or input, 3 revoked but still
-allowed another way, 75 refused or unavailable (try again).";
+Exit codes: 0 done or allowed, 1 failed or denied, 2 bad usage or input, 3 in force, but access
+remains another way or could not be verified, 75 refused or unavailable (try again).";
 
 /// Permissions that are in force on every server before the administrator is told so.
 #[derive(Parser)]

@@ -20,7 +20,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "POSITION")]
     after: Option<u64>,
     /// The history that the position is in, as `export` or an earlier watch printed it. The
-    /// command fails if the cluster has begun a new history since. After any restore, skip or forced
+    /// command fails if the cluster has begun a new history since. After any restore, skip or
     /// excuse, --after needs this.
     #[arg(long, requires = "after")]
     origin: Option<String>,

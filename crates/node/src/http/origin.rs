@@ -28,7 +28,7 @@ impl FromRequestParts<Arc<Api>> for SameHistory {
         }
         // This node may not have loaded its state yet, or be the one whose history has ended.
         Box::pin(api.node.reader.refresh_rights()).await.map_err(unavailable)?;
-        let detail = "the cluster has begun a new history, by a restore, a skip or a forced \
+        let detail = "the cluster has begun a new history, by a restore, a skip or an \
                       excuse. That may lack any of the earlier writes, so start again";
         is_same().then_some(Self).ok_or_else(|| Problem::new(ProblemKind::Gone, detail))
     }
