@@ -172,3 +172,10 @@ When the leader and one more node were frozen for 6 s under 10,000 `steady` serv
 - **Not run:** distant sites, 10,000 servers with witnesses, an upgrade at that size, and 60 million grants with this build.
 
 All the clusters of this round of questions took about 255 core-hours, of which [the half hour at 300 million facts](the-hour.md) took about 50.
+
+## The questions for the finished release
+
+11. With default settings, what do 10,000 servers in 50 sites wait and what do their checks cost, if each site has 3 witnesses? That needs 150 machines, since two relays on one kernel count once.
+12. What do both builds wait when half of the sites are 80 ms away?
+13. What do an upgrade from 0.3, and the loss of the leader's site, cost with 10,000 servers?
+14. What is these machines' round trip under load? We have taken the idle 2 ms for the limit, and a rehearsal on 12 small machines showed 3.5 at the median and 18 at p99.
