@@ -181,3 +181,17 @@ impl fmt::Display for Tally {
         self.rows().try_for_each(|(what, times)| writeln!(f, "{times:>14}  {what}"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A short batch leaves the rare counts at zero, so no comparison of batches shows this.
+    #[test]
+    fn every_count_is_passed_on_by_a_process_and_added_up() {
+        let of = |times: u64| Tally(std::array::from_fn(|nth| (nth as u64 + 1) * times));
+        let mut sum = Tally::parse(&of(1).to_string()).unwrap();
+        sum += Tally::parse(&of(1 << 50).to_string()).unwrap();
+        assert_eq!(sum, of(1 + (1 << 50)));
+    }
+}

@@ -15,6 +15,9 @@ fn processes_count_exactly_what_threads_do() {
     let output = simulate(&["--first=7", "--seeds=25", "--threads=3"]);
     let tally = inforce_sim::run_seeds(7..32, Scene::ALL, NonZero::new(2).unwrap()).unwrap();
     assert!(output.stdout.starts_with(tally.to_string().as_bytes()), "{output:?}");
+    // So few seeds miss the rarest counts, which is the only reason for which they may fail.
+    let is_too_few = String::from_utf8_lossy(&output.stderr).contains("prove too little");
+    assert_eq!(output.status.code(), Some(is_too_few.into()), "{output:?}");
 }
 
 #[test]

@@ -328,6 +328,20 @@ fn a_check_shares_no_proof_once_the_lease_behind_the_deadline_has_ended() {
     }
 }
 
+/// K1 holds by the check's own reading of the clock, and not by that of its request.
+#[test]
+fn a_check_that_shares_a_proof_is_refused_after_the_deadline_whatever_the_warrant_says() {
+    let (writer, reader, nodes) = guest(FAR);
+    let mut words = [0; Warrant::WORDS];
+    words[0] = (boottime() + FAR).0;
+    writer.gate().set_warrant(Warrant::from_words(words));
+    let proof = reader.prove();
+    nodes[..2].iter().for_each(|node| _ = node.answer(1));
+    assert_eq!(attempt(&reader, &mut proof.began()), Ok(true));
+    writer.gate().set_deadline(boottime());
+    assert!(matches!(attempt(&reader, &mut proof.began()), Err(ReadError::Lapsed(_))));
+}
+
 #[test]
 fn a_request_whose_proof_was_slow_makes_no_other_and_an_older_handle_gains_nothing() {
     let (_writer, reader, nodes) = guest(FAR);

@@ -115,3 +115,31 @@ async fn known_issue_an_unbinding_amid_other_writes_ends_a_scoped_servers_other_
     write(&cluster, 0, "fired", change("revoke", "bo")).await;
     assert_eq!(other.revoked().await.1, HoldReason::Denied, "the reload has ended it");
 }
+
+#[tokio::test]
+async fn a_session_outlives_the_reload_of_its_servers_relays() {
+    let cluster = cluster(1, 1).await;
+    run(&cluster, &["store create cafe", "store create ehr", "store create lab"]).await;
+    run(&cluster, &["cert scope server-1 --stores cafe --grants"]).await;
+    let mut rounds = (0..).zip(["cafe,ehr", "cafe,lab"].into_iter().cycle());
+    let mut spared_in_a_row = 0;
+    eventually("the server has its links to the nodes, and those answer in time", async || {
+        let (round, stores) = rounds.next().unwrap();
+        let name = format!("user-{round}");
+        write(&cluster, 0, &format!("in-{name}"), change("grant", &name)).await;
+        eventually("it follows a relay", async || {
+            let caches = cluster.client.status().await.unwrap().caches;
+            caches.iter().any(|it| it.relay.starts_with("relay"))
+        })
+        .await;
+        let session = hold(&cluster, 0, &format!("{name} read ward/4")).await;
+        let line = format!("cert scope relay-1 relay-2 --relays --stores {stores} --grants");
+        run(&cluster, &[&line]).await;
+        let (fired, revoked) =
+            tokio::join!(write(&cluster, 0, &name, change("revoke", &name)), session.obey());
+        let is_spared = revoked == (fired["position"].as_u64().unwrap(), HoldReason::Denied);
+        spared_in_a_row = if is_spared { spared_in_a_row + 1 } else { 0 };
+        spared_in_a_row == 2
+    })
+    .await;
+}

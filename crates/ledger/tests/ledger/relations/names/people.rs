@@ -47,6 +47,25 @@ fn a_filter_excludes_the_rows_that_block_another_spelling_of_a_person() {
     assert_eq!(plan(&node, json!({})), json!(false));
 }
 
+#[test]
+fn a_link_that_is_removed_is_judged_for_the_other_spellings_of_its_userset() {
+    let mut node = Node::new();
+    let rules = [
+        "ward#staff: [user]",
+        "chart#ward: [ward]",
+        "chart#treats: [user]",
+        "chart#reader: treats or staff/ward",
+    ];
+    node.model(&Model::parse(&rules).json()).unwrap();
+    node.write(["user:Bo staff ward:4", "ward:4 ward chart:1", "user:BO treats chart:1"]).unwrap();
+    add_people(&mut node, &["Bo".to_owned()]);
+    let discharge = json!([{
+        "op": "delete_tuple", "store": "s", "user": "ward:4", "relation": "ward", "object": "chart:1",
+    }]);
+    let receipt = node.receipt(discharge);
+    assert_eq!(&*receipt.still_allowed[0].check.as_ref().unwrap().subject, "user:BO");
+}
+
 /// The provider has `Zoë.Bo`, whom no fact mentions. A chart that is open to all blocks `ZOË.BO`.
 fn with_an_unmentioned_person() -> Node {
     let mut node = with_charts();
