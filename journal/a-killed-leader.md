@@ -51,3 +51,19 @@ By reading, what is left is the lease of the dead node's relay, which the others
 - It gains nothing if the heir is killed too. The kernel does that when memory runs out, and so does a SIGKILL to a whole container or unit. A frozen leader, or one whose machine is lost, still takes the 200 ms.
 - `ps` shows a node's memory twice, the second time as `memory-heir`.
 - A node that starts afresh after its machine may have been reverted leaves its last heir as a zombie, until it ends itself.
+
+## Review
+
+A model that wrote neither file read `heir.rs` and `recycling.rs` at `1598ff51`, and looked at the heir of a node under `verify`. It found nothing to mend.
+
+| question | finding |
+| --- | --- |
+| Is the heir sound? | It has a stack of its own, aligned and never freed, and neither allocates nor locks. Only a failing system call would touch the node's memory, by `errno`. A filter that forbids `prctl` could cause that once, at the start. Neither the units' filter nor a runtime's default does. |
+| Which descriptors does it keep? | The pipe, and what the node's own parent passed on. It had no socket and no file of the disk. So a lock that a wrapper such as `flock` hands down lasts until the memory is freed, as it did without an heir. |
+| Can a mapping keep a lock? | It could, since a mapping keeps its file open. A node maps only its program, its libraries and a memfd. A test restarts a node beside a stopped heir, and would fail if the disk's lock were mapped. |
+| Signals | It blocks all that can be blocked, and has none of the node's handlers. Being stopped and continued restarts its `read`. |
+| Can it outlive the node for long? | Only while somebody keeps it stopped. The pipe's other end closes at `exec` too, and a node starts no child that could inherit it. None was left over after the kills of `verify`. |
+| systemd, by reading | It ignores the SIGTERM to the unit, and ends with the node. The restart waits until the memory is freed, as before. |
+| Containers, by reading | A first process closes its files before the kernel kills the rest, so the gain stands. Where the node is not the first process, and that one reaps no orphans, each end of a node leaves a zombie. |
+| Is the allocator sound? | Every path rounds a layout alike, `realloc` stays in place only within one size, and zeroed blocks never come from a stack. Two instances would mix their blocks, as its comment says, and the program has one. |
+| Does it leak? | Only if a recycling thread ends. A runtime's workers would after `block_in_place`, which the product never calls. |

@@ -605,6 +605,7 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [Regaining witnesses](changed-tests/witnesses.md)
 - [A receipt's timing](changed-tests/timing.md)
 - [Sources](changed-tests/sources.md)
+- [The rest of 0.4: a second reading](changed-tests/second-reading-of-0.4.md)
 
 ## Adding a page
 

@@ -57,7 +57,7 @@ A second reader, a model that wrote none of these changes, compared the existing
 
 ## After CI had refused `79a578e2`
 
-The author of these changes lists them. Nobody else has read them yet.
+The author of these changes lists them. [A second reader](second-reading-of-0.4.md) has judged them.
 
 | test | change |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Changed tests: sources
 
-No second reader has judged these.
+[A second reader](second-reading-of-0.4.md) has judged these.
 
 | test | change |
 | --- | --- |

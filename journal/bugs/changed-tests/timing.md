@@ -1,6 +1,6 @@
 # A receipt's timing
 
-Receipts [gained a field](../../naming-a-slow-write.md) that differs from run to run. Nobody else has yet read these changes.
+Receipts [gained a field](../../naming-a-slow-write.md) that differs from run to run. [A second reader](second-reading-of-0.4.md) has judged these changes.
 
 | test | change |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Changed tests: regaining witnesses
 
-These followed [the change to Q5](../../late-proofs.md#losing-the-witnesses).
+These followed [the change to Q5](../../late-proofs.md#losing-the-witnesses). [A second reader](second-reading-of-0.4.md) has judged them.
 
 | test | change |
 | --- | --- |
