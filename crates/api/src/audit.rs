@@ -165,6 +165,8 @@ pub struct PastQuery {
     pub store: Option<crate::StoreName>,
     /// The id of one of its models. By default, the newest at that time.
     pub model: Option<crate::Ulid>,
+    /// What the resource's row said then, as for `/v1/explain`.
+    pub links: Option<String>,
     /// The answer is for the last entry whose `time` is no later.
     pub at: Timestamp,
 }

@@ -1,10 +1,11 @@
 //! The reply of `GET /v1/explain`: why a check is allowed or denied.
 
+use inforce_model::{Given, Links};
 use inforce_protocol::Position;
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Grant, HeldGrant, Name, StoreName, Timestamp, TupleCondition, Ulid, Verdict};
+use crate::{Grant, HeldGrant, Name, Problem, StoreName, Timestamp, TupleCondition, Ulid, Verdict};
 
 /// `GET /v1/explain`: a check, of grants or under a model.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -23,9 +24,35 @@ pub struct ExplainQuery {
     pub model: Option<Ulid>,
     /// A JSON object, for the conditions of tuples.
     pub context: Option<String>,
+    /// What the resource's row says, such as `ward=ward:4`, or `ward=` for none. Put spaces between several.
+    pub links: Option<String>,
+}
+
+/// Reads `[OBJECT#]RELATION=[USER]`. An object's id may have an equals sign, but no `#`.
+pub fn parse_link(text: &str) -> Result<(String, Option<String>), &'static str> {
+    let names_object = text.split('=').next().is_some_and(|it| it.contains(':'));
+    let relation = text.find('#').filter(|_| names_object).unwrap_or(0);
+    let end = relation + text[relation..].find('=').ok_or("give a link as RELATION=USER")?;
+    let user = Some(&text[end + 1..]).filter(|it| !it.is_empty());
+    Ok((text[..end].to_owned(), user.map(str::to_owned)))
 }
 
 impl ExplainQuery {
+    /// Its context and its links.
+    pub fn given(&self) -> Result<Given, Problem> {
+        let context =
+            self.context.as_deref().unwrap_or("{}").parse().map_err(Problem::bad_request)?;
+        let mut links = Links::default();
+        for link in self.links.iter().flat_map(|it| it.split_whitespace()) {
+            let (relation, user) = parse_link(link).map_err(Problem::bad_request)?;
+            links.add(&relation, user);
+        }
+        if self.store.is_none() && !links.is_empty() {
+            return Err(Problem::bad_request("`links` need a `store`"));
+        }
+        Ok(Given { context, links: links.about(&self.resource), ..Given::default() })
+    }
+
     /// Its 3 names.
     pub fn names(&self) -> Grant {
         let Self { subject, action, resource, .. } = self.clone();
@@ -35,7 +62,7 @@ impl ExplainQuery {
 
 impl From<Grant> for ExplainQuery {
     fn from(Grant { subject, action, resource }: Grant) -> Self {
-        Self { subject, action, resource, store: None, model: None, context: None }
+        Self { subject, action, resource, store: None, model: None, context: None, links: None }
     }
 }
 

@@ -58,7 +58,7 @@ pub use check::{
 pub use enrolment::{
     EnrolmentRequest, EnrolmentTokens, MAX_SERVERS, RevokeServerRequest, StrikeOffRequest,
 };
-pub use explanation::{Because, ExplainQuery, Explanation, HeldTuple};
+pub use explanation::{Because, ExplainQuery, Explanation, HeldTuple, parse_link};
 pub use grants_file::{BadRow, GrantsReader, GrantsWriter, as_text, is_formula};
 pub use holds::{
     BadHoldId, DEFAULT_CLOSE_WITHIN_MS, HOLD_HEARTBEAT, HoldEvent, HoldId, HoldReason, HoldRequest,

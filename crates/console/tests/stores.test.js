@@ -198,6 +198,25 @@ test("a condition is spelled out, and a check takes its context", async ({ page,
   await expect(section(page, "Why")).toContainText("user:gus opens door:1 if by_day");
 });
 
+test("a check takes the link that it asks for", async ({ page, cluster }) => {
+  const store = "rows";
+  const owner = { directly_related_user_types: [{ type: "user" }] };
+  const note = {
+    type: "note",
+    relations: { owner: { this: {} } },
+    metadata: { relations: { owner } },
+  };
+  const definition = { schema_version: "1.1", type_definitions: [{ type: "user" }, note] };
+  await cluster.write([{ op: "create_store", name: store }]);
+  await cluster.write([{ op: "write_model", store, definition }]);
+  await cluster.write([{ op: "supply", store, relation: "note#owner" }]);
+  await visit(page, "check", { store, subject: "user:ivy", action: "owner", resource: "note:1" });
+  await expect(page.getByRole("alert")).toContainText("give its link");
+  await enter(page, { "Links, if any": "owner=user:ivy" });
+  await press(page, "Check");
+  await expect(section(page, "Why")).toContainText("user:ivy owner note:1");
+});
+
 test("the trail tells of stores, models, tuples and their expiry", async ({ page, cluster }) => {
   const write = await ward(cluster, "annex", "abe");
   await bind(cluster, "annex", "abe");

@@ -75,7 +75,12 @@ impl Reader {
         if !is_whole {
             return Err(Unanswerable::TooComplex.into());
         }
-        let tuples = self.tuples_at(position, &model, &spellings, object, present)?;
+        let linked = scope.given.iter().flat_map(|it| it.links.iter()).flat_map(|it| it.1);
+        let linked = linked
+            .flat_map(|it| inforce_model::User::parse(it))
+            .map(|it| it.object.subject().to_owned());
+        let objects = linked.chain([object]).collect();
+        let tuples = self.tuples_at(position, &model, &spellings, objects, present)?;
 
         let mut ledger = ledger_of(&lock_outs)?;
         let store = model.store.as_str();
@@ -92,7 +97,8 @@ impl Reader {
         }
         write_tuples(&mut ledger, &model, &tuples)?;
         person.map_or(Ok(()), |it| it.add_to(&mut ledger))?;
-        let mut explanation = ledger.pin().explain_in(Scope::new(store), question)?;
+        let mut explanation =
+            ledger.pin().explain_in(Scope { given: scope.given, ..Scope::new(store) }, question)?;
         if let Some(store) = owned {
             explanation.because =
                 present.shown(store, &question.user.object.subject(), explanation.because);
@@ -148,14 +154,14 @@ impl Reader {
         Err(ReadError::Trimmed(self.trail.trimmed().position))
     }
 
-    /// Every tuple that a check could come to from `object`: those of the user's `spellings`, and on each
+    /// Every tuple that a check could come to from `objects`: those of the user's `spellings`, and on each
     /// object its usersets, wildcards and links.
     fn tuples_at(
         &self,
         position: Position,
         model: &PastModel,
         spellings: &[String],
-        object: String,
+        mut objects: BTreeSet<String>,
         present: &Pin,
     ) -> Result<Vec<Fact<String>>, ReadError> {
         let leads_on = |tuple: &Fact<&str>| {
@@ -164,7 +170,6 @@ impl Reader {
             model.label(tuple).is_some_and(|label| label.is_mirrored || !is_plain(label))
         };
         let mut walked = BTreeSet::new();
-        let mut objects = BTreeSet::from([object]);
         let mut tuples = Vec::new();
         while !objects.is_empty() {
             if walked.len() + objects.len() > MAX_STARTS {

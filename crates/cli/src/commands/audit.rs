@@ -97,10 +97,10 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<()> {
         Some(Command::Export(search)) => export(search, output).await,
         Some(Command::Explain { check, at, connection }) => {
             let check = ExplainQuery::from(check);
-            let ExplainQuery { subject, action, resource, store, model, .. } = check.clone();
+            let ExplainQuery { subject, action, resource, store, model, links, .. } = check.clone();
             let client = connection.client()?;
             let at = at.ago(&client).await?;
-            let query = PastQuery { subject, action, resource, store, model, at };
+            let query = PastQuery { subject, action, resource, store, model, links, at };
             let explanation = client.explain_past(&query).await?;
             output.show(&explanation, wording::explanation(&check.names(), &explanation))
         }

@@ -63,7 +63,7 @@ pub(crate) struct Args {
     #[arg(requires = "store", conflicts_with = "stdin")]
     contextual_tuples: Vec<ContextualTuple>,
     /// What the resource's row says, such as ward=ward:4, or ward= for none. Repeat it for each.
-    #[arg(long = "link", value_name = "[OBJECT#]RELATION=USER", value_parser = link)]
+    #[arg(long = "link", value_name = "[OBJECT#]RELATION=USER", value_parser = inforce_api::parse_link)]
     #[arg(requires = "store", conflicts_with = "stdin")]
     links: Vec<(String, Option<String>)>,
     /// Without --store: a parent that the resource has, besides any stored ones. Repeat it for each.
@@ -185,15 +185,6 @@ fn contextual_tuple(text: &str) -> Result<ContextualTuple> {
     let names = Vec::from_iter(text.split_whitespace().map(str::to_owned)).try_into();
     let [user, relation, object] = names.ok().context("give a user, a relation and an object")?;
     Ok(ContextualTuple { user, relation, object, condition: None })
-}
-
-/// An object's id may have an equals sign, but no `#`.
-fn link(text: &str) -> Result<(String, Option<String>)> {
-    let names_object = text.split('=').next().is_some_and(|it| it.contains(':'));
-    let relation = text.find('#').filter(|_| names_object).unwrap_or(0);
-    let end = relation + text[relation..].find('=').context("give RELATION=USER")?;
-    let user = Some(&text[end + 1..]).filter(|it| !it.is_empty());
-    Ok((text[..end].to_owned(), user.map(str::to_owned)))
 }
 
 impl Neighbours {

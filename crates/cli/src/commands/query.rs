@@ -74,11 +74,17 @@ pub(crate) struct Check {
     /// The id of the model that answers [default: the newest]
     #[arg(long, requires = "store")]
     model: Option<Ulid>,
+    /// What the resource's row says, such as ward=ward:4, or ward= for none. Repeat it for each.
+    #[arg(long = "link", value_name = "[OBJECT#]RELATION=USER", requires = "store")]
+    links: Vec<String>,
 }
 
 impl From<Check> for ExplainQuery {
-    fn from(Check { names: Names { subject, action, resource }, store, model }: Check) -> Self {
-        Self { subject, action, resource, store, model, context: None }
+    fn from(
+        Check { names: Names { subject, action, resource }, store, model, links }: Check,
+    ) -> Self {
+        let links = (!links.is_empty()).then(|| links.join(" "));
+        Self { subject, action, resource, store, model, context: None, links }
     }
 }
 

@@ -162,3 +162,33 @@ async fn a_page_of_links_is_answered_and_a_call_that_is_too_large_shuns_no_neigh
     assert_eq!(outcome.err(), Some(Refusal::TooManyQuestions.into()));
     assert!(!remote.explain(Refusal::NoNeighbour).contains(';'), "the neighbour has not failed");
 }
+
+#[tokio::test]
+async fn an_explanation_takes_the_link_that_it_asks_for() {
+    let cluster = Cluster::start(0).await;
+    std::fs::write(cluster.dir().join("model.json"), MODEL).unwrap();
+    for line in [
+        "store create ehr",
+        "model write ehr model.json",
+        "store supply ehr chart#ward",
+        "grant hospital:north hospital ward:4 --store ehr",
+        "grant user:ana auditor hospital:north --store ehr",
+    ] {
+        cluster.inforce(line).run().await.succeeded();
+    }
+    let then = cluster.client.time().await.unwrap() + std::time::Duration::from_millis(1);
+    for command in ["explain".to_owned(), format!("audit explain --at {then}")] {
+        let explain = |flags| {
+            cluster
+                .inforce(&format!("{command} user:ana can_read chart:1 --store ehr {flags}"))
+                .run()
+        };
+        explain("").await.ended(1, "give its link");
+        for tuple in ["user:ana auditor hospital:north", "ward:4 ward chart:1"] {
+            explain("--link ward=ward:4").await.ended(0, tuple);
+        }
+        explain("--link ward=ward:5").await.ended(0, "ward:5#");
+        assert_eq!(explain("--link ward=ward:5 --json").await.json()["decision"], "deny");
+        explain("--link ward").await.ended(2, "RELATION=USER");
+    }
+}

@@ -18,14 +18,15 @@ const KINDS = ["subject", "action", "resource"];
 
 const GRANTS_ONLY = ["Only the grants were asked", "A store may allow it. Choose one to ask it."];
 
-export function check({ store, subject, action, resource, context }) {
+export function check({ store, subject, action, resource, context, links }) {
   if (isConfined()) store ||= me.rights.own_stores[0];
-  const asked = { store, subject, action, resource, context };
+  const asked = { store, subject, action, resource, context, links };
   const inputs = KINDS.map((kind) => ({ name: kind, value: asked[kind], required: true }));
   const fields = store
     ? [
         tupleFields(store, inputs),
         field("Context, if any", { name: "context", value: context, placeholder: "JSON" }),
+        field("Links, if any", { name: "links", value: links, placeholder: "ward=ward:4" }),
       ]
     : ["Person", "Action", "Resource"].map((label, at) => nameField(label, KINDS[at], inputs[at]));
   const submit = button("Check", null, { kind: "primary" });

@@ -31,6 +31,16 @@ impl<S> Overlay<'_, S> {
         let Self { strangers, added, edges, linked, hidden, .. } = self;
         Overlay { below, strangers, added, edges, linked, hidden }
     }
+
+    /// The name of a subject that only the given tuples mention.
+    pub fn stranger(&self, id: Id) -> Option<&str> {
+        self.strangers.get(id.0.checked_sub(Id::LIMIT)? as usize).map(String::as_str)
+    }
+
+    /// Whether a tuple is one of those that are given.
+    pub fn is_given(&self, tuple: Edge) -> bool {
+        self.edges.contains(&tuple)
+    }
 }
 
 impl<'a, S: Source> Overlay<'a, S> {

@@ -2,11 +2,12 @@
 
 use foldhash::HashSet;
 use inforce_api::{Because, Explanation, HeldTuple, Ulid, Verdict, time};
-use inforce_index::relate::{GateId, Goal, Recorder, Scope, Truth, Unanswerable, plan};
-use inforce_index::{Edge, Id, Space};
+use inforce_index::relate::{GateId, Goal, Overlay, Recorder, Scope, Truth, Unanswerable, plan};
+use inforce_index::{Edge, Id, Space, View};
 use inforce_model::{Object, Step, Tuple, TupleCondition};
 
 use super::Store;
+use super::queries::unanswerable;
 use crate::Pin;
 use crate::reads::{from_user, name_of};
 
@@ -71,6 +72,9 @@ pub(crate) struct Prover {
 /// A state that can spell out a reason.
 pub(crate) trait Speller {
     fn name(&self, space: Space, id: Id) -> String;
+    fn can_name(&self, subject: Id) -> bool {
+        subject.0 < Id::LIMIT
+    }
     fn has(&self, edge: Edge) -> bool;
     fn expiry(&self, tuple: Edge) -> Option<u64>;
     fn condition(&self, _tuple: Edge) -> Option<TupleCondition> {
@@ -178,7 +182,7 @@ impl Prover {
             let (kind, relation) =
                 plan::definition_in(&definition).split_once('#').expect("it is a relation");
             // Only the question's own object can be one that nothing mentions.
-            let name = (object.0 < Id::LIMIT).then(|| state.name(Space::Subject, object));
+            let name = state.can_name(object).then(|| state.name(Space::Subject, object));
             let object =
                 name.as_deref().map_or(question.object, |name| Object::of_subject(kind, name));
             format!("{object}#{relation}")
@@ -345,6 +349,34 @@ impl Speller for Pin {
     }
 }
 
+/// A state, and the links of one question. A link has no expiry, no condition and no tombstone.
+struct Linked<'a> {
+    pin: &'a Pin,
+    links: Overlay<'a, View<'a>>,
+}
+
+impl Speller for Linked<'_> {
+    fn name(&self, space: Space, id: Id) -> String {
+        self.links.stranger(id).map_or_else(|| Speller::name(self.pin, space, id), str::to_owned)
+    }
+
+    fn can_name(&self, subject: Id) -> bool {
+        subject.0 < Id::LIMIT || self.links.stranger(subject).is_some()
+    }
+
+    fn has(&self, edge: Edge) -> bool {
+        edge.from.0 < Id::LIMIT && Speller::has(self.pin, edge)
+    }
+
+    fn expiry(&self, tuple: Edge) -> Option<u64> {
+        (!self.links.is_given(tuple)).then(|| Speller::expiry(self.pin, tuple))?
+    }
+
+    fn condition(&self, tuple: Edge) -> Option<TupleCondition> {
+        (!self.links.is_given(tuple)).then(|| self.pin.condition_of(tuple))?
+    }
+}
+
 impl Pin {
     /// What a check under a model answers at this position, and why.
     pub fn explain_in(
@@ -362,7 +394,11 @@ impl Pin {
             .filter(|_| prover.suspended.is_some())
         {
             Some(suspended) => suspended,
-            None => prover.because(self, (store, model.id()), question, allowed),
+            None => {
+                let view = self.index.view();
+                let links = Overlay::new(&view, scope).map_err(unanswerable)?;
+                prover.because(&Linked { pin: self, links }, (store, model.id()), question, allowed)
+            }
         };
         Ok(Explanation {
             position: self.position,

@@ -14,6 +14,7 @@ use inforce_api::{
 };
 use inforce_audit::{ReadError, Reader, SegmentMeta};
 use inforce_http::{Failures, Query};
+use inforce_index::relate::Scope;
 use inforce_ledger::{Pin, fold_subject};
 use inforce_protocol::Position;
 use inforce_rights::Act;
@@ -92,13 +93,16 @@ pub(super) async fn paths(
 pub(super) async fn explain_past(
     State(api): Shared,
     caller: Caller,
-    Query(PastQuery { subject, action, resource, store, model, at }): Query<PastQuery>,
+    Query(PastQuery { subject, action, resource, store, model, links, at }): Query<PastQuery>,
 ) -> Result<Json<Explanation>, Problem> {
     let present = api.read(&caller).await?;
-    let check = ExplainQuery { subject, action, resource, store, model, context: None };
+    let check = ExplainQuery { subject, action, resource, store, model, context: None, links };
+    let given = check.given()?;
     let position = present.position();
     let explain = move |trail: &Reader| match under_model(&check, &present)? {
-        Some((scope, question)) => trail.explain_at_in(scope, question, at, &present),
+        Some((scope, question)) => {
+            trail.explain_at_in(Scope { given: Some(&given), ..scope }, question, at, &present)
+        }
         None => trail.explain_at(&check.names(), at, &present),
     };
     api.consult(position, explain).await.map(Json)

@@ -15,7 +15,7 @@ use inforce_http::{Failures, FairQueue, Query};
 use inforce_index::UsualPriority;
 use inforce_index::relate::{Scope, Unanswerable};
 use inforce_ledger::Pin;
-use inforce_model::{Given, Tuple};
+use inforce_model::Tuple;
 use inforce_protocol::Reason;
 use inforce_rights::Need;
 
@@ -80,9 +80,7 @@ pub(super) async fn explain(
     caller: Caller,
     Query(check): Query<ExplainQuery>,
 ) -> Result<Json<Explanation>, Problem> {
-    let context = check.context.as_deref().unwrap_or("{}").parse();
-    let context = context.map_err(Problem::bad_request)?;
-    let given = Given { context, ..Given::default() };
+    let given = check.given()?;
     let explain = move |pin: &Pin| match under_model(&check, pin)? {
         Some((scope, question)) => pin.explain_in(Scope { given: Some(&given), ..scope }, question),
         None => Ok(pin.explain(&check.names())),
