@@ -20,7 +20,7 @@ The options on this page were weighed by reasoning, and only the chosen ones wer
 | A counter, compared and set | It starts again when a source is dropped and made anew, and then an old feed is ahead of it. |
 | **The position of the newest claim, and an LSN under it** | Chosen. A position is never given twice in one history, and the header `Inforce-Origin` keeps a feed out of the next. |
 
-The cursor is a request's first change, and no new field. So fingerprints, staging, the audit trail and the archive needed no new form. A staged request is judged by it again at its commit. The state holds a name, a store, the relations, a position and an LSN for each source.
+The cursor is a request's first change, and no new field. So fingerprints, staging, the audit trail and the archive needed no new form. A staged request is judged by it again at its commit. The state holds a name, a store, the relations, [a digest of the file](bugs/older_file_takes_a_source_over.md), a position and an LSN for each source.
 
 Ownership is by relation, and not by tuple, which would cost memory for each of 300 million. The price is that a tuple written by hand cannot stand beside a source's in one relation.
 
@@ -81,6 +81,10 @@ By reading, `tokio-postgres` 0.7 has no replication mode. `pgwire-replication` 0
 
 A rename moves a user's tuples to her new name. The feed would then delete the old name's tuple when her row goes, and the moved one would stay. We found this by reading, after the fault test had passed. So a rename leaves a source's tuples alone, and suspends a user who would shed a block that way. A tombstone had the opposite fault: nobody else may delete it, so the comparison lists those too.
 
+## Explaining a check with links
+
+Our first attempt only passed the links through, and panicked: a proof spells each name by its id in the index, and a name that only a link mentions has none. The prover now spells through the check's overlay.
+
 ## Timings
 
 These are single runs of [commits.py](../sdks/conformance/commits.py), with 3 nodes, 2 servers and PostgreSQL 15 with `fsync` on one machine. **The binary was a debug build, and the load average was 75 to 125 on 32 cores.** So they show that it works at this rate, and settle no target.
@@ -98,6 +102,5 @@ Reading the table took 4.3 s of the copy, and writing 10.8 s. The two do not ove
 - A start without a full read, for a feed that has only lost its connection.
 - Partitioned tables, whose partitions come and go with no word in the stream.
 - A new slot cannot be made while a commit waits for the feed, so a failover needs an operator if transactions opt in. Release 17 can keep slots through a failover, which we have not tried.
-- A feed that stays connected to a primary that has been replaced answers for that one.
-- Only release 15 has been tried. Sources are not in the oracle or the fuzzer.
-- `explain` and the console still take no link. [A first attempt](attempts/explain-with-links.patch) passed links through, and panicked: a proof spells each name by its id in the index, and a name that only a link mentions has none. The prover must spell through the check's overlay. The patch also needs `parse_link` exported from the API's crate.
+- [A wait names no server](bugs/wait_goes_by_another_servers_lsn.md).
+- CI runs release 15. The tests in `confirmations.rs` have passed once on 14 and on 18. Sources are not in the oracle or the fuzzer.

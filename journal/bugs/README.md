@@ -86,6 +86,11 @@ A check allowed what had been revoked, had expired, or was never so.
 | what went wrong | state |
 | --- | --- |
 | [A server that old nodes fed was late to hear a new node](new_node_is_asked_late.md) | mended |
+| [The feed confirms commits to a table that it no longer follows](standby_confirms_past_a_replaced_table.md) | **open** |
+| [A wait for a commit goes by another server's LSN](wait_goes_by_another_servers_lsn.md) | **open** |
+| [A feed with an older file took a source over](older_file_takes_a_source_over.md) | mended |
+| [A source's refused tuple kept its old expiry](refused_tuple_keeps_its_expiry.md) | mended |
+| [A detached partition kept its tuples](detached_partition_keeps_its_tuples.md) | mended |
 | [A cluster replaced one that was founded just after it, and a server went back to it](two_foundings_replace_each_other.md) | mended |
 | [After a restore or a forced `init` that was dated too early, servers followed old nodes that returned](misdated_history_lets_old_nodes_return.md) | mended |
 | [After a forced `init` on a minority of the old addresses, servers followed old nodes that returned](init_on_few_addresses_lets_old_nodes_return.md) | mended |
@@ -493,7 +498,6 @@ A promise about time or recovery was broken.
 | [A server whose site's relays all froze turned to the nodes late](frozen_site_is_left_late.md) | mended |
 | [Overload fed itself, until healthy caches refused](overload_feeds_itself.md) | **open** |
 | [9,600 private caches on one machine can collapse](private_caches_collapse.md) | **open** |
-| [The feed confirms commits to a table that it no longer follows](standby_confirms_past_a_replaced_table.md) | **open** |
 | [After a short stall of the nodes, a large fleet never recovered](caches_stampede_the_nodes.md) | mended |
 | [The archive of an idle cluster reported gaps](idle_archive_reports_gaps.md) | mended |
 | [Healthy servers stall on a full machine](healthy_servers_stall_on_a_full_machine.md) | mended |

@@ -1,8 +1,8 @@
 # The feed confirms commits to a table that it no longer follows
 
-**State: open in part.** It concerns only commits that opt in with `remote_apply`.
+State: **open** in part. What remains concerns only commits that opt in with `remote_apply`.
 
-With the feed as the synchronous standby, and a row in `shifts` whose tuple is in force:
+**How it showed.** With the feed as the synchronous standby, and a row in `shifts` whose tuple is in force:
 
 ```sql
 CREATE TABLE new (LIKE shifts INCLUDING ALL); INSERT INTO new SELECT * FROM shifts;
@@ -10,19 +10,29 @@ ALTER TABLE shifts RENAME TO old; ALTER TABLE new RENAME TO shifts;
 BEGIN; SET LOCAL synchronous_commit = remote_apply; DELETE FROM shifts; COMMIT;
 ```
 
-The commit returned, and a check still allowed. `ALTER PUBLICATION inforce_rota DROP TABLE shifts` in place of the first two lines does the same. Each was tried once, and failed at once.
+The commit returned, and a check still allowed. So did a commit that itself replaced the table, converted a column, renamed a label of an enum, or changed the publication.
+And while such a change to the publication waited for a real standby, a wait for the LSN of somebody else's deletion succeeded, with the tuple in force.
 
-## The cause
+**Cause.** The stream says nothing of such changes, or of a table outside the publication. But it moves on, and the feed confirmed wherever it had come to.
+A look at the catalog finds only what is visible, and a commit that waits for a standby is not.
 
-The stream says nothing of a table outside the publication, but it moves on, and `keep_confirming` confirms wherever it has come to. Only the probe's look at the catalog notices, every 500 ms, and the feed then compares the tables again. A wait for an LSN looks at the catalog first, and so is right.
+**Fix.** The feed takes the LSN, looks at the catalog, and only then confirms. The same query asks whether a transaction that is still running has replaced any row that it looks at. If so it confirms nothing, and looks again.
+A wait for an LSN is held only by a change that lets others write meanwhile, such as one to the publication.
 
-## The fix
+| way to see a commit that is not visible | verdict |
+| --- | --- |
+| Its locks, in `pg_locks` | A `TRUNCATE` and an `ADD COLUMN` hold the same lock as a rename, and would hang too. It takes two looks, in the right order. Not built. |
+| The `xmax` of the table's row in `pg_class` | A `TRUNCATE` replaces that row too. |
+| **The `xmax` of its row type, its mapped columns, its schema, their enums, its parents and the publication** | Chosen. It is in the same snapshot as the fingerprint. |
 
-`keep_confirming` takes the LSN, looks at the catalog, and only then confirms. The change to the catalog is visible before any later write to that table can commit, so the look sees it. That adds one query to each confirmation, which we have not timed.
-The test is `a_commit_is_not_confirmed_early_because_its_table_has_just_been_replaced`.
+`xmax` does not say whether the transaction has reached its commit. A migration that alters one table, and then waits for another that a waiting commit has locked, would hang with it for ever, and PostgreSQL would see no deadlock.
+So a transaction that waits for a lock is passed over, since it cannot have committed.
 
-**Cost.** Such a commit now hangs, and the feed with it. Its change is in no stream, and no snapshot shows it while it waits, so the feed can never learn it. The feed's log says to cancel the wait, after which it goes on. We had expected it to recover by itself.
+**Test.** `a_commit_is_not_confirmed_early_because_its_table_has_just_been_replaced`, and the tests in `sync/confirmations.rs` up to `a_migration_and_a_commit_that_opts_in_do_not_wait_for_each_other`.
 
-## What remains
+**Cost.** Such a commit hangs until its wait is cancelled, and later ones wait behind it. No snapshot shows it meanwhile, so the feed can never learn what it did.
+The feed cannot tell a harmless change to those rows, such as `SET NOT NULL` on a mapped column, from a conversion. Commits that opt in also wait while such a migration is open.
+The look took 0.19 ms in the database for 2 tables, and now takes 0.36. Each is the least of 200 runs, on PostgreSQL 15 and a crowded machine.
 
-A transaction that opts in and itself replaces the table is invisible while it waits for the feed, so no look can see it. By reading, it is confirmed before it is in force. It has no test.
+**What remains.** A change that only adds rows to the catalog leaves no such trace. A commit that makes a table of the same name earlier in the `search_path` is confirmed early, as `known_issue_a_commit_that_hides_its_table_behind_another_is_confirmed` shows. A file that names the schema is not affected.
+By reading, so is one that gives a mapped table a child with `INHERITS`, after which the feed refuses that table.

@@ -13,10 +13,10 @@ Each case ran SQL, waited for its LSN, and then checked `reader: nurse but not b
 | A standby whose file lacks the table of blocks takes over | A block was committed, the wait succeeded, and the check allowed. Nothing was logged. Likewise a deleted shift stayed in force once its table had left the file. | A feed refuses a file that gives up a relation. |
 | `ALTER TYPE … RENAME VALUE` of an enum under a domain | The old name stayed in force after the wait. | The fingerprint follows domains. |
 | A block until `9999-12-31 23:59:59-08` | That is the year 10000 in UTC, so it was a bad row. It was counted, and blocked nobody. | It means never. |
-| A `remote_apply` deletion just after a table is replaced or unpublished | The commit returned, and the check allowed. | [Open](../bugs/standby_confirms_past_a_replaced_table.md). |
+| A `remote_apply` deletion just after a table is replaced or unpublished | The commit returned, and the check allowed. | [It is not confirmed](../bugs/standby_confirms_past_a_replaced_table.md). |
 
-Each fix was run against the real database and cluster, through the crate's `follow`. The domain has no test in the repository.
-The first fix is the feed's own, and compares only relations. It does not catch an old file with fewer tables for the same relation, or another store, or two first claims at once. A digest of the file in the claim would.
+Each fix was run against the real database and cluster, through the crate's `follow`.
+The first fix compared only relations, and [a digest of the file](../bugs/older_file_takes_a_source_over.md) came later.
 
 ### Where the manual misled, or said nothing
 
@@ -27,7 +27,7 @@ The first fix is the feed's own, and compares only relations. It does not catch 
 - In a `SQL_ASCII` database, one mapped value that is not UTF-8 stops the feed, and revocations with it. Waits do not succeed meanwhile.
 - It did not say that the store must exist, or how to change the file.
 
-The page now says each of these. One message is still poor: an id that is too long or has a space is told how a user "must be spelled".
+The page now says each of these, but for [the partition](../bugs/detached_partition_keeps_its_tuples.md) and [the expiry](../bugs/refused_tuple_keeps_its_expiry.md), which are mended. One message is still poor: an id that is too long or has a space is told how a user "must be spelled".
 
 ### What held
 

@@ -169,8 +169,15 @@ pub enum Change {
     AddPeople { users: Vec<Name> },
     /// Has `source` own these `relations` of the store, such as `ward#nurse`, and no others. Only requests
     /// that start with an `advance_source` under this claim may then change their tuples. `inforce sync`
-    /// sends it whenever it starts. This must be the only change.
-    ClaimSource { source: SourceName, store: StoreName, relations: Vec<Name> },
+    /// sends it whenever it starts, with a digest of its file as `mapping`. Until the source is dropped,
+    /// each later claim must be the same. This must be the only change.
+    ClaimSource {
+        source: SourceName,
+        store: StoreName,
+        relations: Vec<Name>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        mapping: Option<Name>,
+    },
     /// Says that the rest of the request takes the source's tuples to this `lsn` of its database. The
     /// request is refused unless `claim` is the position of the newest claim, and no later `lsn` has come.
     AdvanceSource { source: SourceName, claim: Position, lsn: Lsn },
@@ -279,6 +286,7 @@ struct Fields {
     source: Option<SourceName>,
     #[serde(default, deserialize_with = "relations")]
     relations: Option<Vec<Name>>,
+    mapping: Option<Name>,
     claim: Option<Position>,
     lsn: Option<Lsn>,
 }
@@ -387,7 +395,7 @@ impl TryFrom<Fields> for Change {
             Op::CloseStore => take!(CloseStore { store }),
             Op::OpenStore => take!(OpenStore { store }),
             Op::AddPeople => take!(AddPeople { users }),
-            Op::ClaimSource => take!(ClaimSource { source, store, relations }),
+            Op::ClaimSource => take!(ClaimSource { source, store, relations; mapping }),
             Op::AdvanceSource => take!(AdvanceSource { source, claim, lsn }),
             Op::DropSource => take!(DropSource { source }),
         };

@@ -78,6 +78,9 @@ pub struct SourceStatus {
     pub store: Ulid,
     /// Those that it owns, as `type#relation`.
     pub relations: Vec<Name>,
+    /// The digest of its feeds' file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mapping: Option<Name>,
     /// The position of the `claim_source` of the one feed that may write.
     pub claim: Position,
     /// That of its last write. It is absent until that feed has compared the store with the tables.

@@ -186,8 +186,8 @@ fn weight_of_change(op: &Op<'_>) -> usize {
         Op::RevokeAll { subject } => weight([*subject]),
         Op::DefineRole { role, actions } => weight(actions.iter().chain([role]).copied()),
         Op::AddPeople { users } => weight(users.iter().copied()),
-        Op::Source { source, op: SourceOp::Claim { store, relations } } => {
-            weight(relations.iter().chain([source, store]).copied())
+        Op::Source { source, op: SourceOp::Claim { store, relations, mapping } } => {
+            weight(relations.iter().chain([source, store]).chain(mapping).copied())
         }
         Op::WriteModel { definition, .. } => weight([*definition]),
         Op::WriteTuple { tuple, condition: Some((name, context)), .. } => {
@@ -299,11 +299,12 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
         Op::AddPeople { ref users } => {
             Change::AddPeople { users: users.iter().copied().map(name).collect() }
         }
-        Op::Source { source, op: SourceOp::Claim { store, ref relations } } => {
+        Op::Source { source, op: SourceOp::Claim { store, ref relations, mapping } } => {
             Change::ClaimSource {
                 source: valid(source),
                 store: valid(store),
                 relations: relations.iter().copied().map(name).collect(),
+                mapping: mapping.map(name),
             }
         }
         Op::Source { source, op: SourceOp::Advance { claim, lsn } } => {

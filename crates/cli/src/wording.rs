@@ -54,7 +54,7 @@ pub(crate) fn change(change: &Change) -> String {
         Change::CloseStore { store } => format!("close-store {}", harmless(store)),
         Change::OpenStore { store } => format!("open-store {}", harmless(store)),
         Change::AddPeople { users } => phrase("add-people", users),
-        Change::ClaimSource { source, store, relations } => {
+        Change::ClaimSource { source, store, relations, .. } => {
             phrase(&format!("claim-source {} {}", harmless(source), harmless(store)), relations)
         }
         Change::AdvanceSource { source, lsn, .. } => {

@@ -137,6 +137,8 @@ pub enum Hazard {
     CannotSource,
     /// There would be too many sources.
     TooManySources,
+    /// The source has been claimed with another store, other relations or another mapping.
+    OtherMapping,
 }
 
 impl Hazard {

@@ -284,6 +284,10 @@ fn of_source(hazard: Hazard) -> Option<(ProblemKind, String)> {
             "each relation must be a `type#relation` that the store's model gives tuples, and \
              neither supplied nor bound to the directory",
         ),
+        Hazard::OtherMapping => (
+            Conflict,
+            "the source was claimed with another store or other tables: stop every feed, and drop it first",
+        ),
         Hazard::TooManySources => {
             return Some((Conflict, format!("a cluster may have {MAX_SOURCES} sources")));
         }

@@ -430,9 +430,10 @@ impl<'a> From<&'a Change> for Op<'a> {
             Change::AddPeople { users } => {
                 Self::AddPeople { users: users.iter().map(Name::as_str).collect() }
             }
-            Change::ClaimSource { source, store, relations } => {
+            Change::ClaimSource { source, store, relations, mapping } => {
                 let relations = relations.iter().map(Name::as_str).collect();
-                Self::Source { source, op: SourceOp::Claim { store, relations } }
+                let mapping = mapping.as_deref();
+                Self::Source { source, op: SourceOp::Claim { store, relations, mapping } }
             }
             &Change::AdvanceSource { ref source, claim, lsn } => {
                 Self::Source { source, op: SourceOp::Advance { claim, lsn: lsn.0 } }

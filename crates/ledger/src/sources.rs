@@ -26,7 +26,7 @@ pub const MAX_SOURCES: usize = 64;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "`Change` explains each one")]
 pub enum SourceOp<'a> {
-    Claim { store: &'a str, relations: Vec<&'a str> },
+    Claim { store: &'a str, relations: Vec<&'a str>, mapping: Option<&'a str> },
     Advance { claim: Position, lsn: u64 },
     Drop,
 }
@@ -42,6 +42,8 @@ pub struct Source {
     pub store: Arc<str>,
     /// As `type#relation`.
     pub relations: Arc<[String]>,
+    /// The digest of its feeds' file. A feed with an older one would leave some rows unfollowed.
+    pub mapping: Option<Arc<str>>,
     /// The position of the newest claim.
     pub claim: Position,
     /// The last advance under that.
@@ -136,10 +138,16 @@ impl Ledger {
                 unless(!source.is_some_and(is_current), Hazard::StaleCursor)
             }
             SourceOp::Drop => unless(source.is_none(), Hazard::NoSource),
-            SourceOp::Claim { store, ref relations } => {
+            SourceOp::Claim { store, ref relations, mapping } => {
                 let store = self.stores.find(store).ok_or(Hazard::NoStoreForSource)?;
                 let is_full = source.is_none() && self.sources.0.len() >= MAX_SOURCES;
                 unless(is_full, Hazard::TooManySources)?;
+                let is_same = |it: &Source| {
+                    *it.store == *store.id
+                        && *it.relations == **relations
+                        && it.mapping.as_deref() == mapping
+                };
+                unless(!source.is_none_or(is_same), Hazard::OtherMapping)?;
                 unless(relations.is_empty(), Hazard::CannotSource)?;
                 relations.iter().try_for_each(|relation| {
                     let owner = self.sources.owner(&store.id, relation);
@@ -163,12 +171,12 @@ impl Ledger {
                 let source = Arc::make_mut(&mut self.sources.0).get_mut(source);
                 source.into_iter().for_each(|it| it.lsn = Some(lsn));
             }
-            Some(&Op::Source { source, op: SourceOp::Claim { store, ref relations } }) => {
+            Some(&Op::Source { source, op: SourceOp::Claim { store, ref relations, mapping } }) => {
                 let Some(store) = self.store_id(store).map(Arc::from) else { return };
                 let relations = relations.iter().map(|&it| it.to_owned()).collect();
-                let new = Source { store, relations, claim, lsn: None };
-                let old = Arc::make_mut(&mut self.sources.0).insert(source.into(), new.clone());
-                if old.is_none_or(|it| (it.store, it.relations) != (new.store, new.relations)) {
+                let mapping = mapping.map(Arc::from);
+                let new = Source { store, relations, mapping, claim, lsn: None };
+                if Arc::make_mut(&mut self.sources.0).insert(source.into(), new).is_none() {
                     self.touch([Topic::ANYTHING]);
                 }
             }

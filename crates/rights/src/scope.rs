@@ -61,7 +61,7 @@ pub(crate) fn check(
                 owns(store) || id.is_some_and(|id| claimed.iter().all(|it| relations.cover(id, it)))
             };
             match (ledger.sources().get(source), op) {
-                (old, SourceOp::Claim { store, relations }) => {
+                (old, SourceOp::Claim { store, relations, .. }) => {
                     !old.is_none_or(may_feed) || !may_claim(store, relations)
                 }
                 (old, _) => !old.is_some_and(may_feed),

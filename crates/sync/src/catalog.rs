@@ -10,7 +10,8 @@ const TABLE: &str = "SELECT oid, oid::regclass::text, relreplident::text,
         CASE WHEN relkind = 'p' OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = pg_class.oid)
                 THEN 'it has partitions or children, which come and go with no word in the stream: map each by itself'
             WHEN relkind <> 'r' THEN 'it is no plain table, so it has no stream'
-            WHEN relpersistence <> 'p' THEN 'it is unlogged, so it has no stream' END
+            WHEN relpersistence <> 'p' THEN 'it is unlogged, so it has no stream' END,
+        nullif(pg_partition_root(oid)::oid, oid)::regclass::text, $2::text::regclass::text
     FROM pg_class WHERE oid = $1::text::regclass";
 
 /// A key that can be deferred is no replica identity.
@@ -22,9 +23,9 @@ const COLUMNS: &str = "SELECT attname::text, atttypid, attgenerated <> '',
     FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
 
 /// Changes with whatever can alter or hide rows with no word in the stream: a table that takes
-/// another's name, a column that is converted, the labels of an enum, even under a domain, and the
-/// publication. It takes the tables' names, the columns' names and the publication's.
-pub(crate) const FINGERPRINT: &str = "(SELECT string_agg(concat_ws(' ', c.oid, relreplident, relpersistence,
+/// another's name, a column that is converted, a partition's parent, the labels of an enum, even under
+/// a domain, and the publication. It takes the tables' names, the columns' names and the publication's.
+pub(crate) const FINGERPRINT: &str = "(SELECT string_agg(concat_ws(' ', c.oid, relreplident, relpersistence, pg_partition_root(c.oid),
         (SELECT count(*) FROM pg_inherits WHERE inhparent = c.oid),
         (SELECT sum(indexrelid::int8) FROM pg_index WHERE indrelid = c.oid AND (indisprimary OR indisreplident)),
         (SELECT sum(a.xmin::text::int8 + coalesce((SELECT sum(e.xmin::text::int8) FROM pg_enum e WHERE enumtypid IN (
@@ -34,6 +35,35 @@ pub(crate) const FINGERPRINT: &str = "(SELECT string_agg(concat_ws(' ', c.oid, r
         (SELECT concat_ws(' ', p.xmin, r.oid) FROM pg_publication p
             LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = c.oid WHERE pubname = $3::text::name)), ',' ORDER BY nth)
     FROM unnest($1::text[]) WITH ORDINALITY AS mapped (name, nth) JOIN pg_class c ON c.oid = to_regclass(name))";
+
+/// Whether a transaction that changes the fingerprint may be in the log already. One that waits for a
+/// standby is not visible, but has left its id in the `xmax` of each row of the catalog that it replaces.
+/// A table's name is watched in its row type, since a `TRUNCATE` replaces its row of `pg_class` too.
+/// A transaction that waits for a lock has not committed, and may be waiting for one that waits for the feed.
+///
+/// It is NULL if there is none, and true if it has no table to itself, so that the stream may also miss
+/// what others commit. It takes the same parameters as the fingerprint.
+pub(crate) const UNSEEN: &str = "(SELECT bool_or(locked IS NULL)
+    FROM unnest($1::text[]) AS mapped (name) JOIN pg_class c ON c.oid = to_regclass(name),
+        pg_snapshot_xmin(pg_current_snapshot()) AS oldest,
+        LATERAL (SELECT c.oid, xmax FROM pg_type WHERE oid = c.reltype
+            UNION ALL SELECT c.oid, xmax FROM pg_attribute WHERE attrelid = c.oid AND attname = ANY($2::text[]::name[])
+            UNION ALL SELECT NULL, xmax FROM pg_namespace WHERE oid = c.relnamespace
+            UNION ALL SELECT NULL, e.xmax FROM pg_enum e WHERE enumtypid IN (
+                WITH RECURSIVE base (kind) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND attname = ANY($2::text[]::name[])
+                    UNION SELECT typbasetype FROM pg_type JOIN base ON oid = kind)
+                SELECT kind FROM base)
+            UNION ALL SELECT NULL, unnest(ARRAY[i.xmax, t.xmax]) FROM pg_partition_ancestors(c.oid)
+                JOIN pg_inherits i ON inhrelid = relid JOIN pg_class p ON p.oid = inhparent JOIN pg_type t ON t.oid = p.reltype
+                WHERE c.relispartition
+            UNION ALL SELECT NULL, unnest(ARRAY[p.xmax, r.xmax]) FROM pg_publication p
+                LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = c.oid WHERE pubname = $3::text::name
+        ) AS replaced (locked, writer)
+    WHERE CASE WHEN age(writer) <= age(oldest::xid) THEN
+        pg_xact_status((oldest::text::int8 + age(oldest::xid) - age(writer))::text::xid8) <> 'aborted'
+        AND NOT EXISTS (SELECT FROM pg_locks GROUP BY pid HAVING bool_or(NOT granted) AND bool_or(granted
+            AND (mode = 'ExclusiveLock' AND transactionid = writer OR mode = 'AccessExclusiveLock' AND relation = locked
+                AND database = (SELECT oid FROM pg_database WHERE datname = current_database())))) END)";
 
 pub(crate) struct Column {
     pub(crate) name: String,
@@ -61,7 +91,7 @@ impl Layout {
         let mut layouts = Vec::<Self>::new();
         for (nth, table) in source.tables().enumerate() {
             let read = async {
-                let found = database.query_one(TABLE, &[&table.name]).await?;
+                let found = database.query_one(TABLE, &[&table.name, &table.partition_of]).await?;
                 let oid: u32 = found.get(0);
                 let place = layouts.iter().position(|it| it.oid == oid).unwrap_or(layouts.len());
                 if place == layouts.len() {
@@ -95,7 +125,11 @@ impl Layout {
                 }
                 let places =
                     table.columns().map(|it| layout.place_of(it)).collect::<Result<_>>()?;
-                layout.mappings.push((nth, places));
+                match [4, 5].map(|it| found.get::<_, Option<&str>>(it)) {
+                    [root, named] if root == named => layout.mappings.push((nth, places)),
+                    [Some(root), _] => bail!("it is a partition, so say `partition_of = {root:?}`"),
+                    [None, _] => tracing::warn!("{} is detached, and gives no tuples", table.name),
+                }
                 if let Some(name) = &table.expires_at {
                     ensure!(
                         layout.columns[layout.place_of(name)?].kind == Type::TIMESTAMPTZ.oid(),

@@ -61,7 +61,7 @@ pub struct Comparison {
 #[derive(Clone, Copy)]
 pub(crate) enum Drift {
     Missing(End),
-    Altered(End),
+    Altered { held: End, end: End },
     Stray { can_deny: bool },
 }
 
@@ -90,7 +90,7 @@ pub async fn compare(source: &Source, nodes: &Client) -> Result<Comparison> {
         let tuple = Fact { user, relation, object };
         match drift {
             Drift::Missing(end) => Difference::Add { tuple, expires_at: end.time() },
-            Drift::Altered(end) => Difference::Rewrite { tuple, expires_at: end.time() },
+            Drift::Altered { end, .. } => Difference::Rewrite { tuple, expires_at: end.time() },
             Drift::Stray { can_deny } => Difference::Remove { tuple, can_deny },
         }
     }));
@@ -123,7 +123,7 @@ pub(crate) async fn find_drift(
             }
             match tuples.strike_off(&key).filter(|_| !tombstones) {
                 Some(end) if end == held && tuple.condition.is_none() => same += 1,
-                Some(end) if end > began => note(key, Drift::Altered(end)),
+                Some(end) if end > began => note(key, Drift::Altered { held, end }),
                 // It comes and goes with the directory.
                 _ if is_bound => {}
                 _ => note(key, Drift::Stray { can_deny }),

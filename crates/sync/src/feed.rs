@@ -28,11 +28,11 @@ use crate::catalog::Layout;
 use crate::database::{BEGIN, Connection, Database, TIMEOUT, Visible};
 use crate::difference::{Drift, find_drift};
 use crate::mirror::Mirror;
-use crate::reports::{Probe, Progress, keep_reporting};
+use crate::reports::{Probe, Progress, UNSEEN_PAUSE, keep_reporting};
 use crate::slots::{self, Horizon};
 use crate::source::Source;
 use crate::stream::{Step, Stream};
-use crate::tuples::{BadRow, NAMED, Tuples};
+use crate::tuples::{BadRow, Changes, NAMED, Tuples};
 use crate::wire::{Outbox, ServerError, Wire};
 use crate::writer::Writer;
 
@@ -71,10 +71,13 @@ pub async fn follow(source: &Source, nodes: &Client) -> Result<Infallible> {
     }
 }
 
-/// Whether the cause is a server that is down, busy or restarting.
+/// Whether the cause is a server that is down, busy or restarting, or another feed that has just made
+/// the publication.
 fn is_passing(error: &anyhow::Error) -> bool {
     let is_passing = |code: &str| {
-        ["08", "40", "53", "55P03", "55006", "57"].iter().any(|it| code.starts_with(it))
+        ["08", "23505", "40", "42710", "53", "55P03", "55006", "57"]
+            .iter()
+            .any(|it| code.starts_with(it))
     };
     error.chain().any(|cause| {
         let code =
@@ -167,7 +170,7 @@ impl Feed<'_> {
     }
 
     /// Whether any node has lately heard a feed other than this one. It fails if a claim by this one
-    /// would give up a relation, since waits would then succeed for commits that nobody follows.
+    /// would change what is mapped, since waits would then succeed for commits that nobody follows.
     async fn is_anothers_turn(&self) -> Result<bool> {
         let name = self.source.name();
         let ask = async |node| self.nodes.only(node).with_timeout(SILENCE / 2).sources().await;
@@ -191,6 +194,12 @@ impl Feed<'_> {
                  every feed and run `inforce source drop {name}`"
             );
         }
+        let mapping = Some(self.source.mapping());
+        ensure!(
+            seen.iter().all(|it| it.mapping == mapping),
+            "the source was claimed with another store or other tables than this file has: if that \
+             is meant, stop every feed and run `inforce source drop {name}`"
+        );
         let is_recent = |ms| Duration::from_millis(ms) < SILENCE;
         Ok(seen
             .iter()
@@ -289,7 +298,7 @@ impl<'a> Run<'a> {
         visible: &Visible,
         steps: &mut mpsc::Receiver<Step>,
     ) -> Result<Lsn> {
-        let end = self.probe.reachable(Lsn(u64::MAX)).await?;
+        let end = self.probe.reachable(self.probe.look(Lsn(u64::MAX)).await?).await?;
         loop {
             let step = next(steps).await;
             if step.commit.is_some_and(|(xid, _)| !visible.shows(xid)) {
@@ -315,13 +324,14 @@ impl<'a> Run<'a> {
                 .source_tuples(&SourceTuplesQuery { source: self.source.name(), tombstones, after })
                 .await?)
         };
-        let mut changes = Vec::new();
+        let mut changes = Changes::default();
         let note = |key, drift| match drift {
-            Drift::Missing(end) | Drift::Altered(end) => changes.push((key, Some(end))),
-            Drift::Stray { .. } => changes.push((key, None)),
+            Drift::Missing(end) => changes.push(key, None, Some(end)),
+            Drift::Altered { held, end } => changes.push(key, Some(held), Some(end)),
+            Drift::Stray { .. } => changes.push(key, None, None),
         };
         let same = find_drift(self.source, tuples, nodes, page, note).await?;
-        let changed = changes.len();
+        let changed = changes.wanted.len();
         self.writer.write(changes, lsn).await?;
         tracing::info!("following from {lsn}: {same} tuples were the same, and {changed} differed");
         tuples.track();
@@ -375,7 +385,7 @@ impl<'a> Run<'a> {
             }
             report_bad_rows(&mut mirror.tuples);
             let changes = mirror.tuples.take_changes();
-            if !changes.is_empty() {
+            if !changes.wanted.is_empty() {
                 self.writer.write(changes, lsn).await?;
             }
         }
@@ -398,19 +408,28 @@ async fn keep_confirming(
 ) -> Result<()> {
     let mut seconds = interval(Duration::from_secs(1));
     let mut confirmed = Lsn(0);
+    // The seconds that have begun since a confirmation was first withheld.
+    let mut withheld: Option<u64> = None;
     loop {
         let is_due = tokio::select! {
             _ = seconds.tick() => true,
             changed = progress.changed() => changed.map(|()| false)?,
+            () = sleep(UNSEEN_PAUSE), if withheld.is_some() => false,
         };
         let lsn = progress.borrow_and_update().map_or(Lsn(0), |it| it.lsn);
-        if lsn > confirmed {
-            // The stream also moves past commits to a table that is no longer published.
-            probe.look(lsn).await?;
+        // The stream also moves past a commit that alters a table, and those to one that is no longer published.
+        let is_withheld = lsn > confirmed && probe.look(lsn).await?.has_unseen;
+        withheld = is_withheld.then(|| withheld.unwrap_or(0) + u64::from(is_due));
+        if is_due && withheld.is_some_and(|it| it % 60 == 2) {
+            tracing::warn!(
+                "confirming nothing while a transaction alters a mapped table or the publication: \
+                 if its commit waits for this feed, cancel that wait"
+            );
         }
-        if is_due || lsn > confirmed {
-            outbox.confirm(lsn, is_due).await?;
-            confirmed = lsn;
+        let sure = if is_withheld { confirmed } else { lsn };
+        if is_due || sure > confirmed {
+            outbox.confirm(sure, is_due).await?;
+            confirmed = sure;
         }
     }
 }

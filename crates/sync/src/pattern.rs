@@ -1,5 +1,7 @@
 //! A tuple's user or object with columns in it, such as `ward:{site}-{ward}`.
 
+use std::fmt;
+
 use anyhow::{Context, Result, ensure};
 use inforce_model::{User, WILDCARD};
 use serde::Deserialize;
@@ -33,6 +35,14 @@ impl TryFrom<String> for Pattern {
         );
         User::parse(&texts.join("x")).context("it is not spelled `type:id`")?;
         Ok(Self { texts, columns })
+    }
+}
+
+impl fmt::Display for Pattern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.texts[0])?;
+        let mut rest = self.columns.iter().zip(&self.texts[1..]);
+        rest.try_for_each(|(column, text)| write!(f, "{{{column}}}{text}"))
     }
 }
 

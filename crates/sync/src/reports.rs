@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Statement;
 
-use crate::catalog::{FINGERPRINT, Layout};
+use crate::catalog::{FINGERPRINT, Layout, UNSEEN};
 use crate::database::{Connection, TIMEOUT};
 use crate::source::Source;
 
@@ -30,6 +30,20 @@ const FLUSH: &str = "SELECT pg_logical_emit_message(true, 'inforce', '')";
 
 /// How far the feed has come, once it has compared the store with the tables.
 pub(crate) type Progress = Option<CommitInForce>;
+
+/// Between two looks while a change to the catalog is under way.
+pub(crate) const UNSEEN_PAUSE: Duration = Duration::from_millis(50);
+
+/// What one look at the database has found.
+pub(crate) struct Sight {
+    /// The place that was wanted, or the end of the log if that comes first.
+    target: Lsn,
+    is_flushed: bool,
+    /// The log may hold a change to a mapped table or the publication, whose commit is not visible yet.
+    pub(crate) has_unseen: bool,
+    /// That change may keep commits which are visible out of the stream.
+    may_miss_others: bool,
+}
 
 /// Finds out whether all that the database has committed is in force.
 pub(crate) struct Probe {
@@ -56,7 +70,7 @@ impl Probe {
         // Planning it anew each time would take longer than running it.
         database.batch_execute("SET plan_cache_mode = force_generic_plan; SET jit = off").await?;
         let query = format!(
-            "SELECT pg_current_wal_flush_lsn()::text, pg_current_wal_insert_lsn()::text, {FINGERPRINT}"
+            "SELECT pg_current_wal_flush_lsn()::text, pg_current_wal_insert_lsn()::text, {FINGERPRINT}, {UNSEEN}"
         );
         let mut probe = Self {
             statement: database.prepare(&query).await?,
@@ -79,16 +93,21 @@ impl Probe {
         Ok(row.context("PostgreSQL does not answer")??)
     }
 
-    /// The place `wanted`, or the end of the log if that comes first, and whether it is flushed.
     /// It fails if rows may have changed with no word in the stream.
-    pub(crate) async fn look(&self, wanted: Lsn) -> Result<(Lsn, bool)> {
+    pub(crate) async fn look(&self, wanted: Lsn) -> Result<Sight> {
         let row = self.ask().await?;
         ensure!(
             self.fingerprint == row.get(2),
             "a mapped table or the publication has been altered"
         );
         let target = wanted.min(row.get::<_, &str>(1).parse()?);
-        Ok((target, target <= row.get::<_, &str>(0).parse()?))
+        let unseen: Option<bool> = row.get(3);
+        Ok(Sight {
+            target,
+            is_flushed: target <= row.get::<_, &str>(0).parse()?,
+            has_unseen: unseen.is_some(),
+            may_miss_others: unseen == Some(true),
+        })
     }
 
     async fn flush(&self) -> Result<()> {
@@ -97,9 +116,19 @@ impl Probe {
             .context("PostgreSQL does not answer")??)
     }
 
-    /// The same place, which the stream is then sure to reach.
-    pub(crate) async fn reachable(&self, wanted: Lsn) -> Result<Lsn> {
-        let (target, is_flushed) = self.look(wanted).await?;
+    /// Looks until the stream is sure to have every commit that is visible.
+    async fn clear_look(&self, wanted: Lsn) -> Result<Sight> {
+        loop {
+            let sight = self.look(wanted).await?;
+            if !sight.may_miss_others {
+                return Ok(sight);
+            }
+            sleep(UNSEEN_PAUSE).await;
+        }
+    }
+
+    /// Its target, which the stream is then sure to reach.
+    pub(crate) async fn reachable(&self, Sight { target, is_flushed, .. }: Sight) -> Result<Lsn> {
         if !is_flushed {
             self.flush().await?;
         }
@@ -117,7 +146,7 @@ impl Probe {
     pub(crate) async fn keep_measuring(&self) -> Result<()> {
         loop {
             let began = Instant::now();
-            let (end, is_flushed) = self.look(Lsn(u64::MAX)).await?;
+            let Sight { target: end, is_flushed, .. } = self.clear_look(Lsn(u64::MAX)).await?;
             // The database soon does that by itself, unless a transaction is left open.
             if timeout(BEAT, self.until_in_force(end)).await.is_err() && !is_flushed {
                 self.flush().await?;
@@ -138,7 +167,8 @@ pub(crate) async fn keep_reporting(
 ) -> Result<()> {
     let node = node.with_timeout(REPORT_TIMEOUT);
     let find = async |round, lsn| {
-        let in_force = probe.until_in_force(probe.reachable(lsn).await?).await?;
+        let sight = probe.clear_look(lsn).await?;
+        let in_force = probe.until_in_force(probe.reachable(sight).await?).await?;
         anyhow::Ok(FeedAnswer { round, in_force })
     };
     let mut pending: Option<Pin<Box<_>>> = None;

@@ -42,6 +42,8 @@ pub(crate) struct Table {
     object: Pattern,
     /// A column of the type `timestamptz`.
     pub(crate) expires_at: Option<String>,
+    /// The partitioned table that it belongs to. While it is detached, its rows give no tuples.
+    pub(crate) partition_of: Option<String>,
 }
 
 /// An error names its line, and never quotes the file, which may hold a password.
@@ -97,6 +99,18 @@ impl Source {
         let all =
             self.tables().map(|it| Name::new(format!("{}#{}", it.object.kind(), it.relation)));
         Ok(all.collect::<Result<BTreeSet<_>, _>>()?.into_iter().collect())
+    }
+
+    /// The same for two files if they name the same store and tables, and map those alike.
+    pub(crate) fn mapping(&self) -> Name {
+        let spell = |Table { name, user, relation, object, expires_at, partition_of }: &Table| {
+            let [expires_at, partition_of] =
+                [expires_at, partition_of].map(|it| it.as_deref().unwrap_or_default());
+            format!("{name}\0{user}\0{relation}\0{object}\0{expires_at}\0{partition_of}\0")
+        };
+        let tables = String::from_iter(BTreeSet::from_iter(self.tables().map(spell)));
+        let digest = blake3::hash(format!("{tables}{}", self.store.as_str()).as_bytes());
+        Name::new(&digest.to_hex()[..32]).expect("hexadecimal digits are a name")
     }
 
     /// What a row gives under each mapping of its table, from one value for each of the layout's columns.

@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use std::fmt;
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use inforce_api::Timestamp;
 use serde::Serialize;
 
@@ -67,6 +67,21 @@ impl End {
 
 /// The end that a tuple is to have, or none if it is to go.
 pub(crate) type Wanted = (Key, Option<End>);
+
+/// What is to be written together.
+#[derive(Default)]
+pub(crate) struct Changes {
+    pub(crate) wanted: Vec<Wanted>,
+    /// Those that are to stay, but to end sooner.
+    pub(crate) shortened: HashSet<Key>,
+}
+
+impl Changes {
+    pub(crate) fn push(&mut self, key: Key, before: Option<End>, end: Option<End>) {
+        self.shortened.extend((end.is_some() && end < before).then(|| key.clone()));
+        self.wanted.push((key, end));
+    }
+}
 
 /// A row that cannot become a tuple.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -206,11 +221,15 @@ impl Tuples {
     }
 
     /// What the rows since the last call add up to.
-    pub(crate) fn take_changes(&mut self) -> Vec<Wanted> {
+    pub(crate) fn take_changes(&mut self) -> Changes {
         let touched = self.touched.as_mut().map(std::mem::take).unwrap_or_default();
-        let changed = |(key, before)| {
-            Some(self.end_of(&key)).filter(|&now| now != before).map(|now| (key, now))
-        };
-        touched.into_iter().filter_map(changed).collect()
+        let mut changes = Changes::default();
+        for (key, before) in touched {
+            let end = self.end_of(&key);
+            if end != before {
+                changes.push(key, before, end);
+            }
+        }
+        changes
     }
 }

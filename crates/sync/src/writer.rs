@@ -3,24 +3,26 @@
 //! Changes go in one request, and so apply at one position, unless there are too many or the nodes
 //! refuse some. They are then put in an order in which nobody is let in on the way whom both the old
 //! state and the new keep out: first what only takes access away, and last what only gives it. A tuple
-//! that the nodes refuse is set aside, counted as a bad row, and tried again later.
+//! that the nodes refuse is set aside, counted as a bad row, and tried again later. If its old expiry
+//! would give access for too long, it is deleted meanwhile.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use foldhash::HashSet;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use inforce_api::client::{Client, Error};
 use inforce_api::{
     Change, Lsn, MAX_CHANGES, MAX_REQUEST_BYTES, Name, OldCondition, Outcome, Problem, ProblemKind,
-    SourceQuery, WriteRequest,
+    SourceQuery, SourceRelations, WriteRequest,
 };
 use inforce_protocol::{Position, Token};
 use tokio::time::sleep;
 
 use crate::source::Source;
-use crate::tuples::{Key, NAMED, Tuples, Wanted};
+use crate::tuples::{Changes, End, Key, NAMED, Tuples, Wanted};
 
 /// The changes in each request of something that does not fit in one.
 const PIECE: usize = 1_500;
@@ -68,6 +70,7 @@ impl<'a> Writer<'a> {
             source: source.name(),
             store,
             relations,
+            mapping: Some(source.mapping()),
         }]);
         let reply = nodes.write(&request).await.context("cannot claim the source")?;
         Ok(Self {
@@ -86,7 +89,8 @@ impl<'a> Writer<'a> {
     }
 
     /// Returns once `changes`, which take the source to `lsn`, are in force.
-    pub(crate) async fn write(&mut self, mut changes: Vec<Wanted>, lsn: Lsn) -> Result<()> {
+    pub(crate) async fn write(&mut self, changes: Changes, lsn: Lsn) -> Result<()> {
+        let Changes { wanted: mut changes, shortened } = changes;
         let mut known = BTreeMap::new();
         known.extend(changes.iter().filter_map(|(key, _)| self.refused.remove_entry(key)));
         // Quotes and backslashes double.
@@ -101,14 +105,14 @@ impl<'a> Writer<'a> {
                 changes.len()
             );
             for phase in self.in_phases(std::mem::take(&mut changes)).await? {
-                let pieces =
-                    stream::iter(phase.chunks(PIECE)).map(|it| self.send(it.to_vec(), self.lsn));
+                let pieces = stream::iter(phase.chunks(PIECE))
+                    .map(|it| self.send(it.to_vec(), &shortened, self.lsn));
                 sent.extend(
                     pieces.buffer_unordered(PIECES_IN_FLIGHT).try_collect::<Vec<_>>().await?,
                 );
             }
         }
-        sent.push(self.send(changes, lsn).await?);
+        sent.push(self.send(changes, &shortened, lsn).await?);
         self.token = sent.iter().rev().find_map(|it| it.token).unwrap_or(self.token);
         self.lsn = lsn;
         let mut named = 0;
@@ -131,7 +135,7 @@ impl<'a> Writer<'a> {
             self.retried = Bound::Excluded(last.clone());
         }
         let before = self.refused();
-        self.write(changes, self.lsn).await?;
+        self.write(Changes { wanted: changes, ..Changes::default() }, self.lsn).await?;
         Ok(self.refused() < before)
     }
 
@@ -141,10 +145,7 @@ impl<'a> Writer<'a> {
             self.nodes.source_relations(&SourceQuery { source: self.source.name() }).await?;
         let mut phases = <[Vec<Wanted>; 3]>::default();
         for (key, end) in changes {
-            let [.., relation, kind] = key.label();
-            let is_among =
-                |all: &[Name]| all.iter().any(|it| it.split_once('#') == Some((kind, relation)));
-            let phase = match (is_among(&relations.can_grant), is_among(&relations.can_deny)) {
+            let phase = match grants_and_denies(&relations, &key) {
                 (true, true) => 1,
                 (_, is_block) if is_block == end.is_some() => 0,
                 _ => 2,
@@ -154,8 +155,21 @@ impl<'a> Writer<'a> {
         Ok(phases)
     }
 
+    /// The deletions that take the place of `refused` writes: of each tuple that has ended, and of each
+    /// that is to end sooner and can only give access.
+    async fn stand_ins(&self, refused: &[Wanted], shortened: &HashSet<Key>) -> Result<Vec<Wanted>> {
+        let relations =
+            self.nodes.source_relations(&SourceQuery { source: self.source.name() }).await?;
+        let now = Some(End::at(self.nodes.time().await?));
+        let only_grants = |key| grants_and_denies(&relations, key) == (true, false);
+        let must_go = refused
+            .iter()
+            .filter(|(key, end)| *end <= now || (shortened.contains(key) && only_grants(key)));
+        Ok(must_go.map(|(key, _)| (key.clone(), None)).collect())
+    }
+
     /// Sends what fits in one request, without whatever the nodes refuse.
-    async fn send(&self, changes: Vec<Wanted>, lsn: Lsn) -> Result<Sent> {
+    async fn send(&self, changes: Vec<Wanted>, shortened: &HashSet<Key>, lsn: Lsn) -> Result<Sent> {
         let mut sent = Sent::default();
         let mut refusals = 0;
         let mut pieces = vec![changes];
@@ -194,8 +208,11 @@ impl<'a> Writer<'a> {
                 Some(named) => key == named,
                 None => end.is_some(),
             };
-            sent.refused
-                .extend(piece.extract_if(.., is_refused).map(|(key, _)| (key, cause.to_owned())));
+            let refused = Vec::from_iter(piece.extract_if(.., is_refused));
+            if refused.iter().any(|it| it.1 != Some(End::NEVER)) {
+                piece.extend(self.stand_ins(&refused, shortened).await?);
+            }
+            sent.refused.extend(refused.into_iter().map(|(key, _)| (key, cause.to_owned())));
             pieces.push(piece);
         }
         Ok(sent)
@@ -237,6 +254,13 @@ impl<'a> Writer<'a> {
             None => Change::DeleteTuple { store, user, relation, object, strict: false },
         }
     }
+}
+
+/// Whether a tuple can give access, and whether it can take it away.
+fn grants_and_denies(relations: &SourceRelations, key: &Key) -> (bool, bool) {
+    let [.., relation, kind] = key.label();
+    let is_among = |all: &[Name]| all.iter().any(|it| it.split_once('#') == Some((kind, relation)));
+    (is_among(&relations.can_grant), is_among(&relations.can_deny))
 }
 
 /// Whether the request might be taken without some of its tuples.

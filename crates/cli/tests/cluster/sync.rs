@@ -1,5 +1,6 @@
 //! `inforce sync` against a real PostgreSQL.
 
+mod confirmations;
 mod faults;
 mod feed;
 mod postgres;

@@ -179,6 +179,7 @@ impl Api {
                 name,
                 store: source.store.parse().ok()?,
                 relations: source.relations.iter().flat_map(|it| Name::new(it.as_str())).collect(),
+                mapping: source.mapping.as_deref().and_then(|it| Name::new(it).ok()),
                 claim: source.claim,
                 lsn: source.lsn.map(Lsn),
                 heard_ms_ago: health.silence.map(|it| it.as_millis() as u64),

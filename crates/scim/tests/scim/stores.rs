@@ -200,7 +200,11 @@ fn a_rename_moves_no_tuple_of_a_source_and_sheds_none_of_its_blocks() {
     let night = hospital.group_of("night", ana);
     hospital.change(tuple("user:ana", "prescriber", "ward:4"));
     hospital.change(tuple("group:night#member", "prescriber", "ward:4"));
-    let op = inforce_ledger::SourceOp::Claim { store: "s", relations: vec!["ward#prescriber"] };
+    let op = inforce_ledger::SourceOp::Claim {
+        store: "s",
+        relations: vec!["ward#prescriber"],
+        mapping: None,
+    };
     hospital.ledger.follow_sources(Some(&inforce_ledger::Op::Source { source: "rota", op }));
 
     hospital.rename_to(ana, "userName", "anna");

@@ -270,6 +270,20 @@ async fn a_frozen_feed_is_taken_over_and_undoes_nothing() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+async fn a_feed_goes_on_if_another_makes_the_publication_first() {
+    let scene = Scene::start(0).await;
+    let feed = scene.plan_feed("one");
+    let other = scene.database.connect().await.unwrap();
+    other.batch_execute("BEGIN; CREATE PUBLICATION inforce_rota").await.unwrap();
+    feed.start().unwrap();
+    let once_it_waits = "DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted)
+        LOOP PERFORM pg_sleep(0.01); END LOOP; END $$; COMMIT";
+    timeout(crate::harness::TIMEOUT, other.batch_execute(once_it_waits)).await.unwrap().unwrap();
+    logged(&feed, "following from").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
 async fn a_commit_that_waits_for_the_feed_returns_once_it_is_back() {
     let scene = Scene::start(0).await;
     let feed = scene.feed("one").await;
@@ -464,6 +478,11 @@ async fn a_request_under_an_older_claim_or_cursor_changes_nothing() {
             .unwrap_err()
             .contains("only the tuples that it owns")
     );
+    for (field, value) in [("mapping", json!("older")), ("relations", json!(["ward#visitor"]))] {
+        let mut other = claim("rota");
+        other[field] = value;
+        assert!(send(vec![other]).await.unwrap_err().contains("drop it first"), "{field}");
+    }
     assert!(send(vec![claim("other")]).await.unwrap_err().contains("a source owns"));
 
     cluster.inforce("backup monday").run().await.succeeded();
