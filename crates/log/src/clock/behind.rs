@@ -167,6 +167,14 @@ mod tests {
     }
 
     #[test]
+    fn it_borrows_the_earliest_clock_that_is_not_behind() {
+        let mut nodes = Nodes::start(3, 5, START_MS);
+        nodes.run(10, &[-60_000, 60_000, 0]);
+        let report = nodes.all[0].report(nodes.true_ms - 60_000, nodes.now);
+        assert_eq!(report.borrowed_ms, Some(nodes.true_ms));
+    }
+
+    #[test]
     fn clocks_that_were_all_ahead_can_be_set_right_one_at_a_time() {
         let mut nodes = Nodes::start(3, 3, START_MS + 60_000);
         nodes.run(10, &[60_000; 3]);

@@ -3,7 +3,7 @@
 use std::fs;
 use std::future::poll_fn;
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use inforce_log::{Change, ChangeError, OperateError, Phase, Skip, Stopped, excuse, init};
 
@@ -91,6 +91,20 @@ async fn a_member_that_was_excused_by_force_undoes_nothing_when_it_returns() {
     cluster.write(0, 5).await;
     restart_with_the_third(&cluster).await;
     cluster.agree(0..3).await;
+}
+
+/// D4. The founding alone takes the term only as far as the time.
+#[tokio::test]
+async fn an_excuse_leaves_room_for_the_elections_that_the_member_may_have_held() {
+    let cluster = with_a_stale_first_node().await;
+    empty(&cluster, 1);
+    (0..2).for_each(|node| cluster.boot(node));
+    cluster.reaches(0..2, |phase| *phase == Phase::WaitingFor([name(2)].into())).await;
+    let unix_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    excuse(&cluster.operator, &cluster.seeds(), name(2), true).await.unwrap();
+    cluster.write(0, 1).await;
+    let term = cluster.log(0).status().term;
+    assert!(term >= unix_ms + 65_536, "{term} at {unix_ms}");
 }
 
 /// Nodes 1 and 2 are a majority of the old history, and nothing shows that node 1 has left it.
