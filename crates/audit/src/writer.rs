@@ -5,11 +5,12 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
-use inforce_index::UsualPriority;
+use inforce_index::{Lowered, UsualPriority};
 use inforce_protocol::Position;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
@@ -29,6 +30,7 @@ pub struct TrailWriter {
     jobs: mpsc::Sender<Job>,
     backlog: Arc<Backlog>,
     thread: Thread,
+    lowered: Lowered,
 }
 
 /// The readers' end of the trail.
@@ -49,13 +51,16 @@ enum Job {
 
 #[derive(Default)]
 struct Backlog {
+    queued_bytes: AtomicUsize,
+    /// The trail's position.
+    written: AtomicU64,
+    /// Every write takes this lock, so the thread takes it only when the backlog is full.
     state: Mutex<BacklogState>,
     drained: Condvar,
 }
 
 #[derive(Default)]
 struct BacklogState {
-    queued_bytes: usize,
     /// How far it has been given inputs, and the furthest that a reader has asked for.
     given: Position,
     wanted: Position,
@@ -72,31 +77,47 @@ impl TrailWriter {
         let backlog = Arc::<Backlog>::default();
         let its_store = store.clone();
         let its_backlog = Arc::clone(&backlog);
+        let (started, lowered) = mpsc::channel();
         let thread = thread::Builder::new().name("audit".into()).spawn(move || {
-            let _priority = UsualPriority::take();
+            let priority = UsualPriority::take();
+            _ = started.send(priority.lowered());
             if let Err(error) = work(&queue, &publish, &its_store, &its_backlog) {
                 its_backlog.state.lock().failure = Some(error.to_string());
                 its_backlog.drained.notify_all();
             }
         })?;
         let thread = thread.thread().clone();
-        let writer = Self { jobs, backlog: Arc::clone(&backlog), thread: thread.clone() };
+        let lowered = lowered.recv().map_err(io::Error::other)?;
+        let writer = Self { jobs, backlog: Arc::clone(&backlog), thread: thread.clone(), lowered };
         Ok((writer, SharedTrail { trail, store, backlog, thread }))
     }
 
     /// Hands over all the inputs up to position `through`.
     pub fn record(&self, inputs: Vec<TrailInput>, through: Position) {
         let weight = size_of::<Job>() + inputs.iter().map(TrailInput::weight).sum::<usize>();
-        let mut state = self.backlog.state.lock();
-        let full =
-            |it: &mut BacklogState| it.queued_bytes > MAX_BACKLOG_BYTES && it.failure.is_none();
-        self.backlog.drained.wait_while(&mut state, full);
-        state.queued_bytes += weight;
+        let Backlog { queued_bytes, state, drained, .. } = &*self.backlog;
+        let is_full = || queued_bytes.load(SeqCst) > MAX_BACKLOG_BYTES;
+        if is_full() {
+            let must_wait = |it: &mut BacklogState| is_full() && it.failure.is_none();
+            self.lowered.hurry(|| drained.wait_while(&mut state.lock(), must_wait));
+        }
+        queued_bytes.fetch_add(weight, SeqCst);
+        let mut state = state.lock();
         // Under the lock, so that a reader who is not seen here wakes the thread after this job has come.
         _ = self.jobs.send(Job::Record { inputs, through, weight });
         if std::mem::replace(&mut state.given, through) < state.wanted {
             self.thread.unpark();
         }
+    }
+
+    /// Whether the trail has been written up to `position`. It never waits.
+    pub fn has_written(&self, position: Position) -> bool {
+        self.backlog.written.load(SeqCst) >= position.0
+    }
+
+    /// Waits until all so far is written.
+    pub fn flush(&self) -> io::Result<()> {
+        self.lowered.hurry(|| self.copy()().map(drop))
     }
 
     /// Has the thread run `call` once it has written all so far, and before it writes any more.
@@ -139,8 +160,10 @@ fn work(
         match job {
             Job::Record { inputs, through, weight } => {
                 trail.advance(inputs, through, store)?;
-                backlog.state.lock().queued_bytes -= weight;
-                backlog.drained.notify_all();
+                if backlog.queued_bytes.fetch_sub(weight, SeqCst) > MAX_BACKLOG_BYTES {
+                    let _state = backlog.state.lock();
+                    backlog.drained.notify_all();
+                }
             }
             Job::Call(call) => call(),
             Job::Copy(reply) => drop(reply.send(trail.clone())),
@@ -149,6 +172,7 @@ fn work(
                 store.discard_through(trail.trimmed().position)?;
             }
         }
+        backlog.written.store(trail.position.0, SeqCst);
         publish.send_replace(trail.clone());
     }
     Ok(())
@@ -205,8 +229,45 @@ impl SharedTrail {
 mod tests {
     use std::pin::pin;
     use std::task::{Context, Waker};
+    use std::time::Instant;
+
+    use rustix::process::{getpriority_process, setpriority_process};
 
     use super::*;
+
+    /// Without the privilege to raise it, every priority is the usual one.
+    #[test]
+    fn the_thread_has_its_priority_back_for_as_long_as_the_machine_waits_for_it() {
+        let nice = || getpriority_process(None).unwrap();
+        let fill = |writer: &TrailWriter| {
+            let weight = MAX_BACKLOG_BYTES + 1;
+            writer.backlog.queued_bytes.fetch_add(weight, SeqCst);
+            writer.send(Job::Record { inputs: Vec::new(), through: Position(1), weight });
+            writer.record(Vec::new(), Position(2));
+        };
+        let waits: [fn(&TrailWriter); 2] = [fill, |writer| writer.flush().unwrap()];
+        let machine = thread::spawn(move || {
+            _ = setpriority_process(None, -5);
+            let raised = nice();
+            for wait in waits {
+                let dir = tempfile::tempdir().unwrap();
+                let (writer, _) = TrailWriter::start(dir.path()).unwrap();
+                let (tell, told) = mpsc::channel();
+                let tell_again = tell.clone();
+                writer.then(move || {
+                    let began = Instant::now();
+                    while nice() != raised && began.elapsed() < Duration::from_secs(10) {
+                        thread::sleep(Duration::from_millis(1));
+                    }
+                    tell.send(nice()).unwrap();
+                });
+                wait(&writer);
+                writer.then(move || tell_again.send(nice()).unwrap());
+                assert_eq!(Vec::from_iter(told), [raised, raised.max(0)]);
+            }
+        });
+        machine.join().unwrap();
+    }
 
     #[test]
     fn a_writer_that_is_dropped_has_not_failed() {

@@ -94,7 +94,9 @@ pub use region::place::{
 pub use region::seal::Seal;
 pub use relate::filter::FilterQuestion;
 #[cfg(target_os = "linux")]
-pub use scheduling::{UsualPriority, prefer_long_slices, prefer_short_slices, prefer_usual_slices};
+pub use scheduling::{
+    Lowered, UsualPriority, prefer_long_slices, prefer_short_slices, prefer_usual_slices,
+};
 pub use scoping::split::{Parts, Transition};
 pub use snapshot::no_room_for;
 pub use view::{Pinned, View};

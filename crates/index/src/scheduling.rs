@@ -3,7 +3,7 @@
 use std::io;
 use std::marker::PhantomData;
 
-use rustix::process::{getpriority_process, setpriority_process};
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 
 /// The longest time slice that Linux allows, in nanoseconds.
 const LONGEST_SLICE: u64 = 100_000_000;
@@ -50,7 +50,9 @@ fn ask_for_slices(policy: libc::c_int, nanoseconds: u64) -> io::Result<()> {
 /// While this lives, its thread does without a priority that the process has above the usual one.
 ///
 /// It is for work that no write waits for, and which would otherwise take the CPU from applying the
-/// next entry. The thread never falls below other programs, so they cannot starve it.
+/// next entry. The thread never falls below other programs, so they cannot starve it. But the
+/// process's own threads can, so it must hold no lock that a write takes, and start no thread that a
+/// write waits for: a new thread inherits the priority.
 #[must_use = "dropping it brings the priority back"]
 pub struct UsualPriority {
     given_up: Option<i32>,
@@ -64,6 +66,30 @@ impl UsualPriority {
         let raised = getpriority_process(None).ok().filter(|&nice| nice < 0);
         let given_up = raised.filter(|_| setpriority_process(None, 0).is_ok());
         Self { given_up, on_this_thread: PhantomData }
+    }
+
+    /// For a thread that may have to wait for this one after all.
+    pub fn lowered(&self) -> Lowered {
+        Lowered { thread: rustix::thread::gettid(), given_up: self.given_up }
+    }
+}
+
+/// Names a thread for as long as it has the [`UsualPriority`].
+#[derive(Clone, Copy, Debug)]
+pub struct Lowered {
+    thread: Pid,
+    given_up: Option<i32>,
+}
+
+impl Lowered {
+    /// Gives that thread its priority back while the caller does `wait` for it. Beside busy threads
+    /// that have kept theirs, it would get a tenth of their share, and so would the caller.
+    pub fn hurry<T>(self, wait: impl FnOnce() -> T) -> T {
+        let Some(raised) = self.given_up else { return wait() };
+        _ = setpriority_process(Some(self.thread), raised);
+        let outcome = wait();
+        _ = setpriority_process(Some(self.thread), 0);
+        outcome
     }
 }
 

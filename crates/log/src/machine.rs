@@ -66,7 +66,7 @@ pub trait Machine: Send + 'static {
     /// down to the right entry.
     fn flush(&mut self) {}
 
-    /// Whether that work is done for the entries up to `through`. It waits for none that is long.
+    /// Whether that work is done for the entries up to `through`. Writes go on meanwhile, so it must not wait.
     fn try_flush(&mut self, _through: Position) -> bool {
         self.flush();
         true

@@ -26,9 +26,15 @@ const BACKLOG_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// Each waiting request pins the index, so at most 8,192 may wait however small they are.
 const LEAST_BYTES: usize = 32 << 10;
 
-/// The thread takes the node's raised priority back for a request of up to this size. A reply waits for
+/// The thread keeps the node's raised priority for a request of up to this size. A reply waits for
 /// a receipt that has been begun, however long a full machine keeps the thread from its core.
 const SHORT_BYTES: usize = 2 << 20;
+
+/// A receipt reads past every later change to its names, so it costs more the longer it waits, and a
+/// backlog would feed itself. One that nobody has begun is given up once the log is this much further
+/// on, by its own stamps, and so many later ones wait. By then its write has been answered.
+const STALE_MS: u64 = 10_000;
+const STALE_BEHIND: usize = 8;
 
 /// The memory for finished receipts: about 260,000 plain ones, or 8 minutes at 500 writes/s.
 const KEPT_BYTES: usize = 64 << 20;
@@ -56,6 +62,8 @@ struct Slots {
     /// In the order of their positions.
     by_position: VecDeque<(Position, Arc<Slot>)>,
     finished_bytes: usize,
+    /// Those that were left to the thread and may not have been begun, with their entries' stamps.
+    deferred: VecDeque<(u64, Arc<Slot>)>,
 }
 
 /// One receipt. Whoever wants it first works it out, so no reply queues behind the thread's.
@@ -102,13 +110,13 @@ impl Receipts {
         let receipts = Arc::new(Self::new(queue));
         let weak = Arc::downgrade(&receipts);
         std::thread::Builder::new().name("receipts".into()).spawn(move || {
-            let mut priority = Some(UsualPriority::take());
             for slot in waiting {
                 let bytes = slot.job.lock().as_ref().map(|job| job.request.len());
-                priority.take_if(|_| bytes.is_some_and(|it| it <= SHORT_BYTES));
+                let priority = bytes.filter(|&it| it > SHORT_BYTES).map(|_| UsualPriority::take());
                 let bytes = footprint(slot.finish().as_ref());
+                // Every write takes the lock of the slots.
+                drop(priority);
                 slot.has_finished.notify_waiters();
-                priority.get_or_insert_with(UsualPriority::take);
                 Weak::upgrade(&weak).inspect(|receipts| receipts.make_room(bytes));
             }
         })?;
@@ -168,6 +176,7 @@ impl Receipts {
         before: Before,
         lane: Option<Arc<Semaphore>>,
     ) {
+        self.shed(unix_ms);
         let weight = request.len().clamp(LEAST_BYTES, BACKLOG_BYTES) as u32;
         let Ok(_permit) = self.backlog.clone().try_acquire_many_owned(weight) else { return };
         let job = Box::new(Job { before, request: request.clone(), unix_ms, _permit });
@@ -178,7 +187,20 @@ impl Receipts {
             lane,
         });
         self.keep(position, slot.clone());
+        self.slots.lock().deferred.push_back((unix_ms, slot.clone()));
         _ = self.queue.send(slot);
+    }
+
+    /// Gives up the receipts that are stale beside an entry of `unix_ms`.
+    fn shed(&self, unix_ms: u64) {
+        let next = || {
+            let deferred = &mut self.slots.lock().deferred;
+            let is_far_behind = deferred.len() > STALE_BEHIND;
+            deferred.pop_front_if(|(stamp, slot)| {
+                slot.receipt.get().is_some() || is_far_behind && stamp.abs_diff(unix_ms) > STALE_MS
+            })
+        };
+        std::iter::from_fn(next).for_each(|(_, slot)| slot.give_up());
     }
 
     /// Counts a finished receipt, and forgets the oldest. One that is unfinished holds back the rest.
@@ -263,9 +285,17 @@ impl Slot {
         spawn_blocking(finish).await.ok()?
     }
 
+    /// Leaves it without a receipt, unless somebody has begun one.
+    fn give_up(&self) {
+        let job = self.job.try_lock().and_then(|mut job| job.take());
+        if job.is_some() {
+            self.finish();
+        }
+    }
+
     fn finish(&self) -> &Option<Receipt> {
         self.receipt.get_or_init(|| {
-            let job = self.job.lock().take().expect("only the first caller gets here");
+            let job = self.job.lock().take()?;
             let request = Request::decode(&job.request).expect("the state machine has read it");
             let baseline = match job.before {
                 Before::Baseline(baseline) => *baseline,
@@ -307,6 +337,37 @@ mod tests {
 
     /// More than the runtime has threads for.
     const DELETIONS: u64 = 600;
+
+    /// As in a replay, which takes a minute of the log in seconds.
+    #[test]
+    fn a_receipt_is_given_up_only_when_it_is_both_old_and_behind_many() {
+        let ledger = Ledger::new().unwrap();
+        let tuple = TupleKey { store: "ehr", user: "ward:4", relation: "ward", object: "chart:1" };
+        let request = Request {
+            id: "it",
+            actor: "root",
+            reason: None,
+            preconditions: Vec::new(),
+            changes: vec![Op::DeleteTuple { tuple, strict: false }],
+        };
+        let worked_out = |entries: u64, gap_ms: u64| {
+            let (queue, _waiting) = mpsc::channel();
+            let receipts = Receipts::new(queue);
+            let baseline = || ledger.baseline(&request.changes);
+            let encoded = request.encode().into();
+            for nth in 0..entries {
+                receipts.begin(Position(nth), nth * gap_ms, &encoded, &request.changes, &baseline);
+            }
+            receipts.flush();
+            assert!(receipts.are_finished(Position(entries)));
+            let slots = receipts.slots.lock();
+            let has_one = |(_, slot): &&(Position, Arc<Slot>)| slot.finish().is_some();
+            Vec::from_iter(slots.by_position.iter().filter(has_one).map(|it| it.0.0))
+        };
+        assert_eq!(worked_out(600, 100), Vec::from_iter(499..600));
+        assert_eq!(worked_out(600, 10), Vec::from_iter(0..600));
+        assert_eq!(worked_out(9, 60_000), Vec::from_iter(0..9));
+    }
 
     #[test]
     fn costly_receipts_hold_up_only_the_replies_that_are_working_them_out() {

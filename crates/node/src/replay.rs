@@ -151,7 +151,7 @@ impl Replay {
 
     /// Waits until the audit segments that are full have been written.
     pub fn flush(&self) -> io::Result<()> {
-        self.trail_writer.copy()().map(drop)
+        self.trail_writer.flush()
     }
 
     /// Whether the cluster could acknowledge no change after this position (H3).

@@ -1,6 +1,7 @@
 //! When an entry gets to the caches, and to whoever else uses it.
 
 use std::cell::Cell;
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -121,6 +122,20 @@ fn the_log_is_told_before_anybody_can_use_an_entry() {
     machine.apply(&[suspensions(1, 1)], &before_use).unwrap();
     assert!(is_told.get(), "the log was not told");
     wait_until("it is fed", || !feed.ranges().is_empty());
+}
+
+/// The trail's thread has the lower priority, and may have a whole replay still to write.
+#[test]
+fn the_end_of_a_replay_does_not_wait_for_the_trail() {
+    let Lone { mut machine, _data, .. } = start();
+    let (release, released) = mpsc::channel::<()>();
+    machine.trail_writer.then(move || _ = released.recv_timeout(Duration::from_secs(20)));
+    machine.apply(&[suspensions(1, 1), suspensions(2, 1)], &|| ()).unwrap();
+    wait_until("the receipts are done", || machine.receipts.are_finished(Position(1)));
+    assert!(!machine.try_flush(Position(1)), "it has waited, or overlooks the trail");
+    drop(release);
+    machine.flush();
+    assert!(machine.try_flush(Position(1)));
 }
 
 /// The positions at which a cache can stop, once the log has been fed `upto` here.

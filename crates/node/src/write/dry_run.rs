@@ -57,9 +57,12 @@ impl Writer {
         let state = reader.state.clone();
         let judge = move || {
             let _permit = permit;
-            let _priority = UsualPriority::take();
+            let priority = UsualPriority::take();
             let (credential, write) = proposal.decode();
+            // The log waits for this lock, and later for any thread that the fork starts.
+            drop(priority);
             let fork = state.lock().fork(write.request.actor, write.request.id);
+            let _priority = UsualPriority::take();
             let outcome = fork.dry_run(unix_ms, credential, &write);
             let request = &write.request;
             let baseline = fork.shows_receipt(request).then(|| fork.baseline(request));
