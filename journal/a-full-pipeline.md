@@ -82,6 +82,57 @@ The clients take about 130 µs for each revocation, or 2.6 s for a burst, on 8 t
 Both scenes ran with the node on 3 cores. Beside 500 deletions of links a second, lock-outs waited up to 0.1 s, where they had waited 24. The slowest deletion took 1.8 s.
 The other scene waited for a whole snapshot to be nearly written, and there are none now. So we cut the power 30 s into an import, 0.8 s after a snapshot, and with half as many names. With 1.5 GB of snapshot, the server refused for 12.0 s, and for 9.6 s after a calm. The promise allows 5 s between those. A cut while a base is being written was not tried.
 
+## The highest rate against 0.3
+
+[One comparison](runs/tuned-figures.md#writes) gave 0.93 of 0.3's single writes a second, at 1.19 of its CPU time. We ran `bench writes rate --length 3s` again on 32 idle cores, in 3 alternating rounds, with and without `perf record`. The new build was `1598ff51` with [a later fix](bugs/restarted_leader_stops_applying.md) and switches for these constants.
+
+| | thousands a second | the nodes' CPU time for each, µs |
+| --- | --- | --- |
+| 0.3 | 56.8, 52.0, 48.5 | 136, 150, 161 |
+| new | 57.8, 51.5, 46.8 | 145, 163, 164 |
+| 0.3 under `perf` | 45.1, 44.8, 41.3 | 166, 175, 189 |
+| new under `perf` | 50.3, 45.3, 53.9 | 159, 183, 160 |
+| a node gathers once a lane has 1 batch on its way, not 8 | 57.6, 54.8, 61.1 | 143, 152, 139 |
+| a snapshot every 125,000 entries, not 50,000 | 65.0, 59.6, 59.1 | 137, 144, 145 |
+| no slow write is named | 55.4, 60.0, 57.5 | 151, 141, 146 |
+| appends and applied batches 4 times as long | 61.5, 51.2, 53.3 | 134, 150, 147 |
+| all four, with no bound on those | 58.0, 52.4, 54.8 | 142, 145, 140 |
+
+So this time the rate was 0.99 of 0.3's, at 1.08 of the CPU time, and one build's runs differ by more than that. Each switch seems to gain, but all four together gain no more than one, and the plain runs always came just after the profile. So **the table ranks no switch, and none was changed**. A run in random order was prepared and not made.
+
+In both releases the machine's thread of one node is 92 to 95% busy, and the four threads for HTTP 75 to 85%. What has grown is the work that follows each range: `vouches`, `leases`, `turns` and `feeds` each take about 1 µs more for a write, which fits shorter appends. No function has over 5% of the machine's thread or of HTTP's, so there is no one cost to remove.
+
+## A commit is two round trips
+
+On 106 machines the receipts' `commit` took 17 to 20 ms, against a limit that we had put at 3. We suspected one append in flight to each follower, or a timer. So we varied the distance on 32 idle cores, once each, with 500 writes a second:
+
+    INFORCE_CLOCK=steady inforce-lab bench steady --nodes 5 --servers 2 --grants 5000 --seconds 3 --trace --node-distance 10ms
+
+| round trip between nodes, ms | the median `queue` | `commit` | `servers` |
+| --- | --- | --- | --- |
+| none, with the log in memory | 0.1 | 1.4 | 0.7 |
+| none | 0.1 | 1.9 | 0.7 |
+| 2 | 1.3 | 10.5 | 5.1 |
+| 10 | 3.4 | 26.8 | 13.2 |
+| 30 | 3.1 | 67.0 | 33.3 |
+
+The proxies' timers add about 1.15 ms each way. With that, `commit` is **two round trips and 1.9 ms** at every distance, so nothing waits for an earlier append. One round trip is Raft's. The other takes the write from the node that got it to the leader and back, which our limit had left out. Only its first half delays the reply, since the answer returns beside the news of the commit.
+
+The 2 ms between those machines held only while they were idle. Under a light load a handshake between two nodes took 3.5 ms at the median and 9 at p90. A round trip of 8 or 9 ms would explain all of the phase, but we did not measure it in the runs of 10,000 servers. Nothing was changed.
+
+## What grows for an hour
+
+In [the long run](the-hour.md) a node's memory rose by 100 MB in 5 minutes, or 67 bytes for each change, and we blamed the requests' ids. **That was wrong for memory**, and mostly right for the snapshots.
+
+| | for each single write | level at 5,000 a second |
+| --- | --- | --- |
+| an id, in memory | 2.7 bytes | after 65 to 80 minutes, at [97 MB](snapshots-and-keys.md#idempotency-keys) |
+| an id, on disk | 43 bytes | then too, at 0.86 GB |
+| the window of ranges, from which caches catch up | its delta, and 24 bytes where entries are kept apart | at 256 MiB, some 15 to 20 minutes after a start |
+| the log in memory | its entry | at 128 MiB of entries, within minutes |
+
+Those are by reading. A restart brings back only the end of the window, and that run restarted a node every 5 minutes, so its windows were always filling.
+
 ## What is out of reach
 
 | target | what bounds it |
