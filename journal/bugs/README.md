@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 12 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 488 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 11 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 489 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
 
@@ -567,7 +567,7 @@ A promise about time or recovery was broken.
 | [A provider waited for other people's sessions, and nobody heard of those that it left open](provider_waits_for_others_sessions.md) | mended |
 | [A clean restart of an agent ends its sessions](restart_ends_sessions.md) | **open** |
 | [After a server with sessions has stalled, no removal is verified for 2 s](new_name_spoils_verdicts.md) | **open** |
-| [On a starved machine, a leader that had lately restarted applied nothing for 7 s](restarted_leader_stops_applying.md) | **open** |
+| [On a starved machine, a leader that had lately restarted applied nothing for 7 s](restarted_leader_stops_applying.md) | mended |
 | [A few changes make every member write, or fetch, the whole state again](state_is_rewritten_whole.md) | mended |
 
 ## Changed tests
