@@ -276,6 +276,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Checks of the promises, towards 0.3](runs/promise-checks-0.3.md) | the same, since release 0.2 |
 | [A check of the promises at `1ba67a3f`](runs/promise-check-1ba67a3f.md) | 64 runs of an independent checker |
 | [The same at `7df3890e`](runs/promise-check-7df3890e.md) | 38 runs, and the scripts of known bugs |
+| [A check of the promises of 0.4](runs/promise-check-0.4.md) | distant sites, members of 0.3, a feed, guards and large requests at once, and the earlier scenarios on both clocks |
 | [Holds and the guard, for 0.4](runs/holds-and-guard-0.4.md) | what an independent tester tried, found and mended |
 | [Undos and revocations, for 0.4](runs/undo-and-credentials-0.4.md) | the same, with twin clusters |
 | [Verdicts, lists and filters, for 0.4](runs/verdicts-and-lists-0.4.md) | the same, with random models and queries |
