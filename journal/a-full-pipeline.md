@@ -128,10 +128,12 @@ In [the long run](the-hour.md) a node's memory rose by 100 MB in 5 minutes, or 6
 | --- | --- | --- |
 | an id, in memory | 2.7 bytes | after 65 to 80 minutes, at [97 MB](snapshots-and-keys.md#idempotency-keys) |
 | an id, on disk | 43 bytes | then too, at 0.86 GB |
-| the window of ranges, from which caches catch up | its delta, and 24 bytes where entries are kept apart | at 256 MiB, some 15 to 20 minutes after a start |
+| the window of ranges, from which caches catch up | its delta, and 24 bytes where entries are kept apart | at 256 MiB by its own count, and up to twice that in memory, since joined ranges grow by doubling. That is within 90 minutes of a start |
 | the log in memory | its entry | at 128 MiB of entries, within minutes |
 
 Those are by reading. A restart brings back only the end of the window, and that run restarted a node every 5 minutes, so its windows were always filling.
+
+We checked that with `bench writes rate --nodes 1 --servers 1`, by the node's anonymous memory. In three runs it rose by 44 to 53 bytes a write, to 760 MB after 12.5 million writes, and **had not become level**. In one run of a binary whose window was cut to 16 MiB, it rose by about 10 bytes a write, and was 310 MB after 6 million. So the window is most of the growth. That it stops at its bound was seen only in that small one.
 
 ## What is out of reach
 

@@ -1,6 +1,6 @@
 # On a starved machine, a leader that had lately restarted applied nothing for 7 s
 
-State: mended.
+State: mended. A start after two kills can still be slow.
 
 **How it showed.** A checker outside the project sent staged requests while members failed. It ran an unoptimized build of `2046c189` on 4 cores that other runs shared, at a load of 135 on 32. No write succeeded for 7.1 s, and no answer was wrong.
 The leader's `in_force` stood still while its `status` answered within 10 ms, and the followers and servers applied 150 more entries. That leader had restarted 15 s before. In another run `log-machine` slept on a futex, while `audit` and `receipts` were runnable.
@@ -21,7 +21,11 @@ Until all that work is done, a kill counts as a failed replay (S1). The next sta
 | the lock of the receipts, held at the usual priority | that thread gives its priority up only while it works out the receipt of over 2 MiB |
 | the state's lock, held by a dry run, and a thread of the reverse index that inherited its priority | a dry run forks the state at the node's priority |
 
-We did not bound the trail's lag. The replay would then wait for the trail, and servers wait for the replay.
+With these, the checker ran its 4 seeds again on 4 cores, and no leader stalled.
+
+**What remains.** We did not bound the trail's lag. Every replay would then wait for the trail, and servers wait for the replay. So an isolated entry still waits for all of the trail before it.
+In one of those runs, 5 nodes filled the 4 cores, and one was killed inside an entry 25 s after an earlier start. It was not ready 30 s later, while the others served. Its stacks show `Marker::attempt` waiting for the trail's thread, which was passing over later changes.
+A start that has suspects ahead could flush after every batch, which would keep the lag short. That was not tried.
 
 Two locks are still held at the usual priority, for a few instructions: that of the sealed keys, once in each snapshot, and that of a relay's window, by the thread that keeps its copy of the state. A node that loads a snapshot also waits for threads of the usual priority, but takes no write meanwhile.
 
