@@ -13,7 +13,7 @@ A script passes, shows its bug, or cannot set its scene, which is no pass. Most 
 | an answer is stale | 30 | 30 |
 | security | 31 | 31 |
 | an answer or a receipt is wrong | 90 | 90 |
-| a crash or a hang | 36 | 35, and 1 not yet run |
+| a crash or a hang | 36 | 36 |
 | a bound on time | 33 | 33 |
 | other people's input | 33 | 33 |
 | older bugs | 40 | 40 |
@@ -50,12 +50,14 @@ It puts 3 nodes and 4 agents on 4 cores, and sends 10 requests of 250,000 tuples
 | the usual one | 1,522 of 31,087, as `catching_up`, for up to 11.7 s on end | 1.9 s |
 | the same, with each member's position sampled | 23, and then 2 requests were still `overloaded` after 90 s | |
 | the same | no result: 1 request was still `overloaded` after 90 s | |
-| the nodes', which is nice -10 | 0 of 38,970 | 1.0 s |
+| the nodes', which is 10 steps higher | 0 of 38,970 | 1.0 s |
+| the usual one, with the whole scene at nice 10, beside some compilers | 11,879 of 15,542, for up to 40.6 s on end | 2.0 s |
+| the nodes', likewise | 0 of 18,141 | 3.4 s |
 
 **The agents are starved of CPU, by the nodes.** A node raises its priority where it may, as it may under root, so each of its threads weighs 9 times an agent's.
 The samples show all three nodes at one position throughout. While a request's pieces flow, each agent gets about an eighth of a core, and falls behind. It needs about 0.5 s of CPU time for a request.
 The leader [waits for most servers for at most 2 s](../bugs/imports_outrun_slow_links.md) of a request's turn, and then goes at the log's pace. An agent that is then over 1 s behind refuses, as [the manual says](../../docs/not-promised.md) of a starved server.
-We did not trace the one stretch of 11.7 s, which the sampled run did not repeat. The last row is a single run.
+In the worst run, the kernel shows that a thread of each agent waited 49 to 55 s for a core, in a flood of 96 s. At the nodes' priority it waited 12 to 13 s.
 
 We changed nothing. To wait longer for the servers would break promise 5. To raise the agents' priority would take the CPU from the applications whose machines they share. So do not put nodes on the cores of busy servers.
 
@@ -74,3 +76,12 @@ We changed nothing. To wait longer for the servers would break promise 5. To rai
 | `ptp_kvm` holds one lock for a whole guest, so its checks take turns. | Nobody has measured it. |
 
 This table comes from reading those pages. We ran no new scene for it.
+
+## The packages, and a fresh clone
+
+`cargo xtask dist` built the packages of `1598ff51`. We installed each as [the manual](../../docs/install.md) says, outside the checkout and with no Rust on the path, and ran `inforce up` from the archive.
+The command line and a small new program in each of Python, Node, Go, Java and C then granted, checked, revoked and checked. All 6 got an allow and then a deny.
+
+The C program did not start at first, since the manual did not say how it finds the shared library. It now does. The Debian package was only unpacked, and holds the same program. The image was not run. CI installs both.
+
+In a fresh clone of `c1a7f941`, with nothing built, we built the release and ran `cargo run --release -- up`. Every command of the README's tour printed what the README shows. The cluster resumed after Ctrl-C, and `--demo` started.
