@@ -148,6 +148,16 @@ A cache repeats an unanswered request after 500 ms. Only a distant cache's reque
 
 A lease is overdue halfway through its slack, so a relay's death makes no check wait. A cache may search that early only once in 16 turns, and can save up three such searches. A move to a better relay costs as much. With none left, or while its home's rounds take over 20 ms, it waits for 100 ms or three rounds.
 
+A cache prefers a relay by these tests, in order:
+
+1. The relay answers, and a majority of the nodes has lately given it leases.
+2. It is not late, and sends the log.
+3. It belongs to the cache's site.
+4. It is near.
+5. It is not stopping, short of leases, or inside a slow node.
+6. It has not lately restarted or answered late.
+7. It comes first in the cache's own random ranking, which spreads the caches evenly.
+
 A relay is near within twice the nearest relay's round trip, and 5 ms more, or 20 ms within a site. It is *reluctant* while it is stopping, short of leases, or inside a slow node. A restart counts against it for 2 to 4 s, and each late answer adds 8 to 16 s, so no cache returns to a relay that keeps stalling.
 
 If a relay's rounds take over 20 ms, and half as long again as another's, or twice as long if those do too, about 20 of its caches leave it each second.
