@@ -15,6 +15,17 @@ Pause C and the server as A's snapshot is taken. Let A and B acknowledge a write
 So **a cluster of 3 that writes without one node, and checks without one, cannot be safe against a revert that has left no trace.** That holds for links too, and the model finds it in 4 steps. It is now among [the assumptions](../docs/guarantees.md#assumed), where the manual had it only as advice.
 What a rule can do is to miss no trace.
 
+The simulation's `known_issue_a_revert_that_no_running_node_has_seen_gives_a_stale_answer` plays those steps with the real rule, and is expected to fail. The same scene without the revert passes.
+
+A second reading looked for a way out, and found none:
+
+| idea | verdict |
+| --- | --- |
+| Compare the two nodes' clocks, since C was paused later than A's snapshot. | Whoever resumes first makes up the difference. |
+| Let the server notice that it was paused. | Only the nodes can tell it the time, and those two have lost as much. |
+| Wait a moment for B. | B may be frozen, and then no check may depend on it. |
+| Ping every 10 ms, so that [the window](#where-it-differs-from-a-link) is as short as a busy link's. | It closes nothing. Ties would move four times as often as under writes, and each move between two replies costs a check a third reply, in a p99 that is just at its target. It matters only for a snapshot that stops the guest for under 0.14 s: a longer stop has a ping in it, which is answered first. Not built. |
+
 ## The options
 
 | option | verdict |

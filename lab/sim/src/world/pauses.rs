@@ -259,7 +259,7 @@ impl<M: Model> World<M> {
 mod tests {
     use super::*;
     use crate::dice::Dice;
-    use crate::plan::Regime;
+    use crate::plan::{Regime, Weather};
     use crate::store::Bits;
     use crate::{Scene, Violation};
 
@@ -275,5 +275,56 @@ mod tests {
         };
         let stale = (0..100).filter(is_stale).count();
         assert!(stale >= 10, "only {stale} of 100 seeds give a stale answer");
+    }
+
+    /// Node 0 is saved as node 2 and the server are paused, and vouches for a write together with node 1.
+    /// That one is paused in turn as the others resume. If node 0 `is_reverted` by then, no trace is left.
+    fn resume_after_a_snapshot(is_reverted: bool) -> Verdict {
+        let mut dice = Dice::new(1);
+        let plan = Plan {
+            nodes: 3,
+            leases: vec![None],
+            homes: vec![None],
+            sites: Vec::new(),
+            weather: Weather::CALM,
+            ..Plan::draw(Scene::Pauses, Regime::Adaptive, &mut dice)
+        };
+        let mut world = World::<Bits>::new(&plan, dice, false);
+        world.deal_clocks(&[ClockTrust::None]);
+        world.begin();
+        world.run_for(ms(5_000))?;
+        world.writing = false;
+        world.run_for(ms(500))?;
+
+        let saved = world.env.now;
+        let [thaws, ends] = [saved + ms(2_000), saved + ms(2_300)];
+        let image = world.nodes[0].image(saved).unwrap();
+        world.servers[0].host.freeze(saved, thaws);
+        world.hold_replies(ServerId(0), &[Lane::Feed], ends - saved);
+        world.nodes[2].freeze(saved, thaws);
+        world.nodes[2].stalled_until = ends;
+        let [a, b, c] = [0, 1, 2].map(|it| Party::Node(NodeId(it)));
+        world.cut(&[a, b], &[c], BOTH_LANES, ends - saved);
+        let before = world.env.judge.acknowledged.position();
+        world.write();
+        world.run_for(thaws - saved - ms(1))?;
+        assert!(world.env.judge.acknowledged.position() > before);
+
+        world.nodes[1].freeze(world.env.now, ends);
+        if is_reverted {
+            world.nodes[0].revert(&mut world.env, image);
+        }
+        world.run_for(ends - world.env.now)
+    }
+
+    #[test]
+    fn a_server_that_resumes_together_with_a_node_hears_of_a_write_from_the_other() {
+        resume_after_a_snapshot(false).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "Stale")]
+    fn known_issue_a_revert_that_no_running_node_has_seen_gives_a_stale_answer() {
+        resume_after_a_snapshot(true).unwrap();
     }
 }
