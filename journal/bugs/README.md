@@ -566,7 +566,7 @@ A promise about time or recovery was broken.
 | [Beside a large state, a clean restart of an agent refused checks](large_state_outlasts_a_restart.md) | mended |
 | [A provider waited for other people's sessions, and nobody heard of those that it left open](provider_waits_for_others_sessions.md) | mended |
 | [A clean restart of an agent ends its sessions](restart_ends_sessions.md) | **open** |
-| [After a server with sessions has stalled, no removal is verified for 2 s](new_name_spoils_verdicts.md) | **open** |
+| [After a server with sessions has stalled, no removal is verified for 2 s](new_name_spoils_verdicts.md) | mended |
 | [On a starved machine, a leader that had lately restarted applied nothing for 7 s](restarted_leader_stops_applying.md) | mended |
 | [A few changes make every member write, or fetch, the whole state again](state_is_rewritten_whole.md) | mended |
 

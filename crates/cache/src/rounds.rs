@@ -17,7 +17,6 @@ use inforce_protocol::{ClockTrust, Head, Incarnation, Membership, Moment, RelayI
 
 use crate::inbox::Door;
 use crate::passes::{Passes, Reach};
-use crate::state::new_incarnation;
 use crate::witnesses::Witnesses;
 use crate::{Config, Upstream};
 
@@ -164,7 +163,7 @@ impl Rounds {
             tracing::info!(
                 "the machine may have been paused, moved or reverted: asking for new leases"
             );
-            replica.rename(now, new_incarnation())
+            replica.rename(now, replica.next_name(fresh_nonce()))
         })
     }
 

@@ -3,6 +3,7 @@
 use std::io::Read;
 use std::path::Path;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::Duration;
 
 use inforce_index::machine::fresh_nonce;
@@ -17,7 +18,8 @@ pub(crate) static THIS_AGENT: LazyLock<AgentId> = LazyLock::new(|| AgentId(fresh
 
 /// A name that the machine does not choose again, even if it is put back to a snapshot.
 pub fn new_incarnation() -> Incarnation {
-    THIS_AGENT.incarnation(fresh_nonce())
+    static LOADS: AtomicU16 = AtomicU16::new(0);
+    Incarnation::first(*THIS_AGENT, LOADS.fetch_add(1, Relaxed), fresh_nonce())
 }
 
 /// A new region that holds a snapshot, with no deadline and no path for workers yet.

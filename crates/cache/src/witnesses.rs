@@ -13,8 +13,6 @@ use inforce_protocol::proof::{Contact, DATAGRAM_BYTES, Pass, Role};
 use inforce_protocol::witness::{READ_EVERY, WITNESSES, Warrant};
 use inforce_protocol::{Moment, RelayId};
 
-use crate::state::new_incarnation;
-
 /// A stranger who floods a socket keeps a turn for no more datagrams than these.
 const MOST_READ: usize = 8;
 
@@ -84,7 +82,7 @@ impl Witnesses {
                 self.quiet_until = now + LOGGED_EVERY;
                 tracing::info!("asking for new leases, to trust its witnesses");
             }
-            replica.regain_witnesses(now, new_incarnation());
+            replica.regain_witnesses(now, replica.next_name(fresh_nonce()));
         }
         if now >= self.next_round {
             self.next_round = now + READ_EVERY;

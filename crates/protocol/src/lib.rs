@@ -28,6 +28,7 @@ mod founding;
 mod head;
 mod holding;
 mod leftovers;
+mod lineage;
 mod log_prefix;
 mod message;
 mod name;

@@ -6,6 +6,7 @@ mod guard;
 mod missing;
 mod providers;
 mod reloads;
+mod stalls;
 
 use std::fs;
 use std::time::{Duration, Instant};

@@ -41,7 +41,7 @@ async fn site_with(separate_hosts: bool, lease: Option<LeaseLength>) -> (Cluster
     (cluster, network)
 }
 
-async fn doctor_comes_to_say(cluster: &Cluster, words: &str) {
+pub(crate) async fn doctor_comes_to_say(cluster: &Cluster, words: &str) {
     eventually(&format!("doctor says {words:?}"), async || {
         let cache = cluster.server(0).cache.display().to_string();
         let findings =

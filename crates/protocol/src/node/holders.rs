@@ -1,7 +1,8 @@
 //! What a node makes of its relays' rolls and tallies (L5).
 //!
 //! A cache may be on several rolls, and its tallies may come by several relays. So the node keeps both by
-//! the cache's name: a cache is heard if any relay has heard it, and its newest tally replaces the others.
+//! the cache's name: a cache is heard if any relay has heard it under any of its names, and its newest tally
+//! replaces the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,6 +12,7 @@ use smallvec::SmallVec;
 use super::missing::Missing;
 use crate::bulletin::Bulletin;
 use crate::leftovers::Leftovers;
+use crate::lineage::Lineage;
 use crate::message::holds::EVERY_POSITION;
 use crate::{
     AgentId, Blame, HOLDS_END_WITHIN, Heard, HoldCount, HoldTally, Incarnation, LogPrefix, Moment,
@@ -54,8 +56,8 @@ impl Roll {
 pub(super) struct Holders {
     rolls: BTreeMap<u64, Roll>,
     next_roll: u64,
-    /// The rolls that each cache is on.
-    listings: BTreeMap<Incarnation, SmallVec<[u64; 2]>>,
+    /// The rolls that each cache is on, and under which name.
+    listings: BTreeMap<Lineage, SmallVec<[(u64, Incarnation); 2]>>,
     tallies: Bulletin<Blame, BTreeMap<Incarnation, HoldCount>>,
     unheard: u32,
     missing: Missing,
@@ -133,17 +135,17 @@ impl Holders {
             Heard::Upto(position) => roll.behind.insert(cache, position),
             Heard::InStep | Heard::Gone => roll.behind.remove(&cache),
         };
-        let listings = self.listings.entry(cache).or_default();
+        let listings = self.listings.entry(cache.lineage()).or_default();
         if heard == Heard::Gone {
             roll.caches.remove(&cache);
-            listings.retain(|it| *it != number);
+            listings.retain(|it| *it != (number, cache));
             self.missing.note_rolls();
         } else if roll.caches.insert(cache) {
-            listings.push(number);
+            listings.push((number, cache));
             self.missing.note_rolls();
         }
         if listings.is_empty() {
-            self.listings.remove(&cache);
+            self.listings.remove(&cache.lineage());
         }
     }
 
@@ -214,15 +216,15 @@ impl Holders {
         for roll in self.rolls.values_mut().filter(|it| !it.is_replaced && !it.caches.is_empty()) {
             roll.reported = roll.reported.max(reported(&roll.relay));
         }
-        let is_unheard = |cache: &&Incarnation| {
-            self.listings[*cache].iter().all(|number| self.rolls[number].heard(cache) < position)
+        let is_unheard = |cache: &Lineage| {
+            self.listings[cache].iter().all(|(roll, name)| self.rolls[roll].heard(name) < position)
         };
-        let mut unheard = BTreeSet::<&Incarnation>::new();
+        let mut unheard = BTreeSet::<Lineage>::new();
         for roll in self.rolls.values().filter(|roll| now < roll.until) {
             if roll.reported < position {
-                unheard.extend(roll.caches.iter().filter(is_unheard));
+                unheard.extend(roll.caches.iter().map(|it| it.lineage()).filter(is_unheard));
             } else {
-                unheard.extend(roll.behind.keys().filter(is_unheard));
+                unheard.extend(roll.behind.keys().map(|it| it.lineage()).filter(is_unheard));
             }
         }
         unheard.len() as u32

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use inforce_protocol::cache::Closing;
+use inforce_protocol::cache::{Closing, Replica, Settings};
 use inforce_protocol::node::{CLOSING_FOR, Closed, Closings, Grantor};
 use inforce_protocol::{
-    Blame, DEFAULT_LONGEST_LEASE, GRACE_PERIOD, HOLDS_CURRENT_FOR, HOLDS_END_WITHIN, HoldCount,
-    MAX_LEASE, Moment, Position, Rosters, Token,
+    AgentId, Blame, ClockTrust, DEFAULT_LONGEST_LEASE, GRACE_PERIOD, HOLDS_CURRENT_FOR,
+    HOLDS_END_WITHIN, HoldCount, Incarnation, MAX_LEASE, Moment, Position, Rosters, Token,
 };
 
 use crate::world::{At, Message, World, fixed, ms, node, roster};
@@ -213,4 +213,46 @@ fn a_cache_that_has_left_is_unheard_unless_all_its_sessions_had_ended() {
         });
         assert_eq!(Receipts::default().next(&mut world, &[0, 1, 2]).unheard, u32::from(!is_idle));
     }
+}
+
+/// Adds the `nth` state that one agent has loaded. It trusts no clock, and has holds.
+fn load(world: &mut World, site: &[usize], nth: u16) -> usize {
+    let settings = Settings { clock: ClockTrust::None, site_relays: site.len(), ..fixed(ms(100)) };
+    let cache = world.add_cache_on(0, settings, site);
+    let name = Incarnation::first(AgentId(7), nth, 1);
+    world.caches[cache].replica = Replica::new(world.now, name, settings, world.head().clone());
+    world.caches[cache].may_hold = true;
+    world.tell_cache(cache, |replica, now| replica.declare_holds(now, true));
+    cache
+}
+
+#[test]
+fn a_cache_that_takes_a_new_name_is_heard_under_it_wherever_it_goes_and_is_counted_once() {
+    for moves in [false, true] {
+        let mut world = World::new(3);
+        let site = world.add_site(2, Duration::ZERO);
+        load(&mut world, &site, 0);
+        world.settle();
+        world.tell_cache(0, |replica, now| replica.regain_witnesses(now, replica.next_name(2)));
+        if moves {
+            world.freeze([At::Relay(world.home(0))]);
+        }
+        world.run(ms(300));
+        let mut receipts = Receipts::default();
+        assert_eq!(receipts.next(&mut world, &[0, 1, 2]), Closed::default(), "moves: {moves}");
+        world.freeze([At::Cache(0)]);
+        assert_eq!(receipts.next(&mut world, &[0, 1, 2]).unheard, 1, "moves: {moves}");
+    }
+}
+
+#[test]
+fn a_cache_that_has_loaded_afresh_does_not_speak_for_its_agents_last_one() {
+    let mut world = World::new(3);
+    load(&mut world, &[], 0);
+    world.settle();
+    world.tell_cache(0, |replica, _| replica.leave());
+    let next = load(&mut world, &[], 1);
+    world.run(ms(500));
+    assert!(world.caches[next].replica.holds_covered_until() > world.now);
+    assert_eq!(Receipts::default().next(&mut world, &[0, 1, 2]).unheard, 1);
 }

@@ -193,7 +193,8 @@ impl<I: Index> Process<I> {
         let now = host.clock.read(env.now);
         let is_lost = self.replica.is_new_name_due(now);
         if self.old_name.is_none() && (is_lost || self.rounds.has_break(env, host, &self.region)) {
-            let new = self.holds.mark(new_incarnation(env, host));
+            let drawn = u128::from_le_bytes(new_incarnation(env, host).0);
+            let new = self.replica.next_name(drawn as u64);
             self.old_name = Some(std::mem::replace(&mut self.incarnation, new));
             if is_lost {
                 env.tally.count(Count::NewNamesForLostWitnesses);
