@@ -107,6 +107,10 @@ impl Links {
             let added = epoll::add(&self.epoll, &*wire, EventData::new_u64(number), EventFlags::IN);
             added.map(|()| wire).map_err(|error| io::Error::from(error).into())
         });
+        // The doubted link may be the very one that is over the relay's limit.
+        if matches!(watched, Ok(_) | Err(LinkError::OverLimit)) {
+            slot.close_if_doubted(&self.epoll);
+        }
         slot.dialed(number, watched, &mut self.dialing).then_some(slot.id)
     }
 
@@ -125,12 +129,22 @@ impl Links {
         self.slots.iter_mut().for_each(Slot::confirm);
     }
 
-    /// Replaces a link that seems dead.
+    /// H4: dials to replace a link that seems dead, and reads the old one meanwhile. Its relay may only be
+    /// overloaded, and a whole fleet's handshakes would keep it so.
     pub(crate) fn redial(&mut self, relay: RelayId) {
-        if let Some(slot) = self.slots.iter_mut().find(|slot| slot.id == relay && slot.is_open()) {
-            slot.close(&self.epoll);
-            slot.hurry(boottime(), &mut self.dialing);
+        if let Some(slot) = self.slots.iter_mut().find(|slot| slot.id == relay) {
+            slot.doubt(&mut self.dialing);
         }
+    }
+
+    /// `relay` has answered. Returns whether that was on a link that seemed dead, which is now open again.
+    pub(crate) fn restore(&mut self, relay: RelayId) -> bool {
+        self.slots.iter_mut().any(|slot| slot.id == relay && slot.restore())
+    }
+
+    /// Reads none of the links any longer that are being replaced.
+    pub(crate) fn close_doubted(&mut self) {
+        self.slots.iter_mut().for_each(|slot| slot.close_if_doubted(&self.epoll));
     }
 
     /// The cache is in need, so no dial waits out its backoff, or a handshake that has got stuck.
@@ -173,3 +187,6 @@ pub(crate) async fn tell_left(
     let mut link = relay.dial(&dialer, Purpose::Lease).await?;
     link.send(&ToRelay::Left(incarnation)).await
 }
+
+#[cfg(test)]
+mod tests;

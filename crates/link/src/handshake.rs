@@ -246,8 +246,12 @@ impl Acceptor {
         self.credentials.honour(hello.start.client_hello().alpn()?)
     }
 
-    /// The costly part.
+    /// The costly part. A long queue is full of dialers that have given up, and would stay so if each
+    /// were answered.
     pub(crate) async fn answer(&self, hello: Box<Hello>) -> Result<Arrival, LinkError> {
+        if socket::has_hung_up(&hello.start.io) {
+            return Err(LinkError::Closed);
+        }
         let answering = timeout_at(hello.deadline, Box::pin(self.handshake(hello.start)));
         answering.await.map_err(|_| LinkError::TimedOut)?
     }

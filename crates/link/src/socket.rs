@@ -33,10 +33,14 @@ sockopt_impl!(MostUnsent, Both, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, usiz
 
 /// The start of `struct tcp_info`, and the places of some of its words.
 type TcpInfoWords = [u32; 38];
+const STATE: usize = 0;
 const SEGMENT_BYTES: usize = 4;
 const UNACKNOWLEDGED_SEGMENTS: usize = 6;
 const LAST_DATA_SENT_MS: usize = 11;
 const LEAST_ROUND_TRIP_US: usize = 37;
+
+/// From `net/tcp_states.h`.
+const ESTABLISHED: u8 = 1;
 
 sockopt_impl!(TcpInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfoWords);
 
@@ -69,6 +73,11 @@ pub(crate) fn age(socket: &TcpStream) -> Duration {
     Duration::from_millis(
         getsockopt(socket, TcpInfo).map_or(0, |info| info[LAST_DATA_SENT_MS].into()),
     )
+}
+
+/// Whether the other end has closed the connection, whatever is still to be read.
+pub(crate) fn has_hung_up(socket: &TcpStream) -> bool {
+    getsockopt(socket, TcpInfo).is_ok_and(|info| info[STATE].to_ne_bytes()[0] != ESTABLISHED)
 }
 
 /// What has left a socket, and may still be queued somewhere on its way.

@@ -323,6 +323,26 @@ fn many_addresses(nth: usize) -> [u8; 4] {
 }
 
 #[tokio::test]
+async fn a_dialer_that_has_hung_up_while_it_waited_is_not_answered() {
+    let world = World::new();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let hello =
+        overhear_hello(&world.member(CACHE), &format!("a={address}").parse().unwrap()).await;
+    let mut dialer = TcpStream::connect(address).await.unwrap();
+    dialer.write_all(&hello).await.unwrap();
+    dialer.shutdown().await.unwrap();
+    let socket = listener.accept().await.unwrap().0;
+    while !socket.ready(tokio::io::Interest::READABLE).await.unwrap().is_read_closed() {
+        tokio::task::yield_now().await;
+    }
+    assert!(Acceptor::new(world.member(NODE)).accept(socket).await.is_err());
+    let mut answer = Vec::new();
+    dialer.read_to_end(&mut answer).await.unwrap();
+    assert_eq!(answer.len(), 0);
+}
+
+#[tokio::test]
 async fn strangers_at_one_address_keep_no_node_out_however_many_they_are() {
     assert!(gets_past_strangers(24, |_| [127, 0, 1, 1], one_overheard_hello).await);
 }

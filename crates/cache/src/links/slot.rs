@@ -65,9 +65,11 @@ struct Open {
     /// Whether bytes have been read since every frame was last taken.
     has_read: bool,
     failure: Option<LinkError>,
+    /// Whether a dial is to replace it. It is still read meanwhile, and nothing is sent on it.
+    is_doubted: bool,
 }
 
-/// It has an open link, or else at least one dial.
+/// It has an open link that is not doubted, or else at least one dial.
 pub(super) struct Slot {
     pub(super) id: RelayId,
     pub(super) upstream: Upstream,
@@ -115,7 +117,30 @@ impl Slot {
     }
 
     pub(super) fn is_open(&self) -> bool {
-        self.open.is_some()
+        self.open.as_ref().is_some_and(|open| !open.is_doubted)
+    }
+
+    /// Dials afresh, if the link is open.
+    pub(super) fn doubt(&mut self, dialing: &mut Dialing) {
+        if let Some(open) = self.open.as_mut().filter(|open| !open.is_doubted) {
+            open.is_doubted = true;
+            self.hurry(boottime(), dialing);
+        }
+    }
+
+    /// Gives up the dials for a link that was doubted. Returns whether there is one.
+    pub(super) fn restore(&mut self) -> bool {
+        let was_doubted = self.open.as_mut().is_some_and(|it| std::mem::take(&mut it.is_doubted));
+        if was_doubted {
+            self.dials.clear();
+        }
+        was_doubted
+    }
+
+    pub(super) fn close_if_doubted(&mut self, epoll: &OwnedFd) {
+        if !self.is_open() {
+            self.close(epoll);
+        }
     }
 
     pub(super) fn is_numbered(&self, number: u64) -> bool {
@@ -142,8 +167,14 @@ impl Slot {
         match wire {
             // The handshake may have read past its own end.
             Ok(wire) => {
-                let parts = BytesMut::new();
-                self.open = Some(Open { number, wire, parts, has_read: true, failure: None });
+                self.open = Some(Open {
+                    number,
+                    wire,
+                    parts: BytesMut::new(),
+                    has_read: true,
+                    failure: None,
+                    is_doubted: false,
+                });
             }
             Err(error) => self.fail(&error, dialing),
         }
@@ -177,7 +208,7 @@ impl Slot {
     }
 
     pub(super) fn into_wire(self) -> Option<Box<Wire>> {
-        self.open.map(|open| open.wire)
+        self.open.filter(|open| !open.is_doubted).map(|open| open.wire)
     }
 
     pub(super) fn fill(&mut self) {
@@ -189,7 +220,7 @@ impl Slot {
     }
 
     pub(super) fn push(&mut self, message: &ToRelay) {
-        self.open.iter_mut().for_each(|open| open.wire.push(message));
+        self.open.iter_mut().filter(|it| !it.is_doubted).for_each(|open| open.wire.push(message));
     }
 
     /// Returns whether the link has failed. A relay that leaves the kernel's buffer full has missed

@@ -31,7 +31,8 @@ pub enum Effect {
     Close,
     /// Send this on the link to a relay.
     Tell(RelayId, ToRelay),
-    /// The link to this relay seems dead: replace it.
+    /// The link to this relay seems dead: replace it. Unless the cache has a new name, it may count as
+    /// [connected](super::Replica::connected) anew if it brings an answer first.
     Redial(RelayId),
     /// No relay serves: dial those that have no link, without waiting out a backoff.
     DialAtOnce,
