@@ -270,7 +270,11 @@ impl Cache {
         if refusal == Refusal::Unconfirmed {
             return Err(refusal);
         }
-        let has_moved = self.follow(source)?;
+        // C6: a private region is closed before another is posted. Looking costs several times as much as a
+        // check, which thousands of refusing workers would take from the caches that they wait for.
+        let is_current = self.path.is_none()
+            && matches!(refusal, Refusal::Lapsed(Reason::NoMajority | Reason::CatchingUp));
+        let has_moved = !is_current && self.follow(source)?;
         let successor = has_moved.then(|| self.source.load());
         let source = successor.as_deref().unwrap_or(source);
         let outcome = if has_moved { ask(source) } else { Err(refusal) };

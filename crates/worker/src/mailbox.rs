@@ -86,11 +86,11 @@ impl Mailbox {
 mod tests {
     use std::sync::Arc;
 
-    use inforce_index::Writer;
+    use inforce_index::{Reason, Writer};
     use inforce_protocol::{Moment, Origin};
 
     use super::*;
-    use crate::Cache;
+    use crate::{Cache, Refusal};
 
     /// A child's handle is a copy that shares the mailbox, and that nobody attaches a region to.
     #[test]
@@ -105,5 +105,22 @@ mod tests {
             mailbox.post(&writer.reader()).unwrap();
             children.iter().for_each(|child| assert_eq!(child.status().unwrap().origin, origin));
         }
+    }
+
+    /// No parent posts a region beside an open one, so this shows that the mailbox is left alone.
+    #[test]
+    fn a_lapse_costs_no_look_for_another_region_until_this_one_is_closed() {
+        let mailbox = Arc::new(Mailbox::new().unwrap());
+        let child = Cache::detached().following(Arc::clone(&mailbox));
+        let [old, new] =
+            [1, 2].map(|it| Writer::create(None, Origin(1), Incarnation([it; 16])).unwrap());
+        old.gate().explain(Reason::NoMajority);
+        new.gate().set_deadline(Moment(u64::MAX));
+        for region in [&old, &new] {
+            mailbox.post(&region.reader()).unwrap();
+            assert_eq!(child.status(), Err(Refusal::Lapsed(Reason::NoMajority)));
+        }
+        old.gate().close();
+        assert!(child.status().is_ok());
     }
 }
