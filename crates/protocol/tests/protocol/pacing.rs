@@ -1,5 +1,7 @@
 //! Large fleets, and relays whose messages pass through a bottleneck while the log grows without pause.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use inforce_protocol::cache::Settings;
@@ -249,4 +251,31 @@ fn a_relay_with_long_rounds_sheds_its_caches_to_one_with_short_ones() {
     world.keep_writing(ms(10), ms(3_000));
     let wait = world.keep_writing(ms(10), ms(10_000));
     assert!(wait < ms(40), "{wait:?}");
+}
+
+/// How many messages the caches of [`one_relay`] send in 2 s of writes.
+fn messages_from_caches(world: &mut World) -> u64 {
+    let sent = Rc::new(Cell::new(0));
+    let counted = Rc::clone(&sent);
+    world.hold(move |from, to, _| {
+        counted.set(counted.get() + u64::from(matches!((from, to), (At::Cache(_), At::Relay(3)))));
+        matches!((from, to), (At::Relay(0..3), At::Cache(_)))
+    });
+    for _ in 0..100 {
+        world.commit(ONE);
+        world.run(ms(20));
+    }
+    sent.get()
+}
+
+/// The queue is where neither end can time it, as it is for a thread that waits for a core.
+#[test]
+fn a_queue_that_never_empties_does_not_raise_a_crowds_rate_of_messages() {
+    let (mut world, relay) = one_relay(micros(18));
+    world.relays[relay].cost.0 = micros(250);
+    world.keep_writing(ms(2), ms(3_000));
+    let usual = messages_from_caches(&mut world);
+    world.distances.extend((0..400).map(|cache| (At::Cache(cache), ms(100))));
+    let late = [(); 4].map(|()| messages_from_caches(&mut world));
+    assert!(late.iter().all(|&it| it <= usual * 5 / 4), "{usual} messages became {late:?}");
 }

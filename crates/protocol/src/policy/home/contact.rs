@@ -294,7 +294,11 @@ impl Contact {
             // A lease that an operator has made too short for the detour is like a distant cache's.
             let is_short = fixed.is_some_and(|it| it.get() < 3 * detour) && detour > OVERLAP_EVERY;
             let overlaps = is_streaming || is_short || distance > OVERLAP_EVERY;
-            talk.ask_again_at = now + if overlaps { OVERLAP_EVERY } else { ASK_AGAIN_AFTER };
+            // More than one request in a round would bring no more turns.
+            let round =
+                if is_streaming { Duration::ZERO } else { self.cycle.saturating_sub(detour) };
+            talk.ask_again_at =
+                now + if overlaps { OVERLAP_EVERY.max(round) } else { ASK_AGAIN_AFTER };
         }
         Some(at_once)
     }
@@ -350,8 +354,14 @@ impl Contact {
         let round_trip = now.since(sent).saturating_sub(grant.held).min(REDIAL_AFTER);
         // Two clocks that differ in rate would make some of the time held look like a queue.
         self.queued = round_trip.saturating_sub(self.distance.get() + grant.held / 4);
+        // A queue that never empties looks like distance, for which a cache would ask more often.
+        let is_crowded = grant.cycle > OVERLAP_EVERY
+            && (self.is_node() || self.is_timed)
+            && !self.distance.get().is_zero();
         // Of a long time, they would make enough look like distance for the cache to move.
-        if grant.held < OVERLAP_EVERY {
+        if is_crowded {
+            self.distance.observe(now, round_trip.min(self.distance.get()));
+        } else if grant.held < OVERLAP_EVERY {
             self.distance.observe(now, round_trip);
         } else if grant.held < SILENT_AFTER {
             self.distance.observe(now, round_trip.min(self.distance.get() + self.queued));
