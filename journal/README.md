@@ -268,6 +268,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [The tuned build against 0.3](runs/tuned-figures.md) | waits, checks without a clock and writes on 32 cores |
 | [The new loop, proofs and storage against 0.3](runs/new-loop-and-storage.md) | alternating runs on an idle machine, and a collapse that the benchmark caused |
 | [The cadence, crowds and slices on 32 cores](runs/cadence-and-crowds.md) | single runs on a busy host, and a collapse of private caches |
+| [Private caches on 4 cores](runs/private-caches-on-4-cores.md) | what fed their collapse, with and without the fixes |
 | [Release 0.3 against the next targets](baseline-0.3.md) | checks without a clock, waits under stalls and overload, writes and storage |
 | [The upgrade from 0.1](runs/upgrade-from-0.1.md) | both real binaries under systemd, the mistakes, and 0.1's documents against 0.2 |
 | [A first reading](runs/first-reading.md) | the packages, the example and a cluster with two sites, from the manual alone |
