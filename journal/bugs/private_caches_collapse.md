@@ -20,6 +20,8 @@ The simulation had shown none of these. Its dials and refusals cost nothing, and
 
 **Figures.** [The runs](../runs/private-caches-on-4-cores.md) were on a crowded machine. With some room to spare, the fixes cut the refusals from 31, 31 and 32% to 17, 27 and 18, in runs of which the busy loops took 28%. Handshakes ended within 1 s of the loops, where they had gone on for 4 to 8 s. We have not run 9,600 caches since.
 
+In virtual time, 400 caches behind a standing queue of 200 ms went from 5,536 messages in 2 s to 20,317. The limit on overlaps alone leaves 9,743, and with the rule on distance there is no rise. No test needs that limit, which is for caches that start behind such a queue. The other fixes were not measured one by one.
+
 **Tests.** `a_queue_that_never_empties_does_not_raise_a_crowds_rate_of_messages` in the protocol, `a_link_that_seemed_dead_is_still_read_and_its_answer_saves_the_handshake` in the cache, `a_dialer_that_has_hung_up_while_it_waited_is_not_answered` in the link, and `a_lapse_costs_no_look_for_another_region_until_this_one_is_closed` in the worker.
 
 **Cost.** A cache that really moves further from a crowded relay learns that only once the crowd has gone. Its leases are long meanwhile anyway.

@@ -17,3 +17,9 @@ The nodes were always those of `1598ff51`, so **no run has the relay's fix for h
 | | the old link and the cheap refusal | **had not ended** after 80 s | to the end |
 
 From 832 caches on, the cores were full before the loops began, and the fleet took 17 to 44 s to start. With 1,216 caches of `1598ff51` and nodes of the usual priority, it had not started after 200 s.
+
+## A run of `verify` that failed before and after
+
+    inforce-lab verify --servers 4 --checks 2000 --writes 100 --duration 40s --holds --sites 1 --separate-hosts --clock none --seed 3803685943
+
+Debug builds ran it once each, on the same 4 crowded cores. Both **broke `Available`**, and no other rule: 36 times with the fixes, and 24 times at `1598ff51`. The breaches that were printed were waits of 300 to 410 ms, several at the same moments in both runs. We did not trace them.
