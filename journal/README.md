@@ -296,6 +296,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [10,000 and 50,000 caches in virtual time](runs/virtual-fleets.md) | waits and refusals while relays die and a site is cut off |
 | [Trying to break the tuned loop](runs/tuned-loop-0.4.md) | stalls, kills and an outside checker against the cadence, new names and ties, and a second reading of the changed tests |
 | [A first user of the feed and the guard](runs/sync-and-guard-0.4.md) | PostgreSQL's odd cases and JupyterLab: what held, what broke, and where the manual misled |
+| [Mutants and new seeds on 0.4](runs/mutants-and-soak-0.4.md) | which mutants survived or did not run, and the stages of `verify` that failed on a crowded machine |
 | [Bugs found](runs/bugs-found.md) | the earlier bugs that tests and reviews caught, by what caught them |
 | [Changed tests](runs/changed-tests.md) | a second reader's check that no changed test became more lenient |
 

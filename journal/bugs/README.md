@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 11 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 13 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 489 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
@@ -528,6 +528,7 @@ A promise about time or recovery was broken.
 | [`status` and `doctor` call a healthy relay lagging](busy_relay_is_called_lagging.md) | mended |
 | [A distant site refuses checks when all its relays fall silent](distant_site_refuses_without_relays.md) | mended |
 | [A large site is slow to leave relays that have lost the nodes](large_site_leaves_its_relays_slowly.md) | **open** |
+| [While 5 nodes were cut off from each other, a healthy cache refused a check](split_nodes_leave_a_cache_waiting.md) | **open** |
 | [Slow plans of a large request delay small writes](slow_plans_delay_small_writes.md) | **open** |
 | [Dead addresses delay a server's download](dead_addresses_delay_a_download.md) | mended |
 | [A held script's job was killed without SIGTERM](held_job_gets_no_sigterm.md) | mended |

@@ -46,3 +46,5 @@ A model that wrote none of these changes read every hunk that removes a line fro
 | Not listed before: the second run with fixed leases | It is left out only for tests that have no server and never ask about leases. |
 
 `verify-witnesses` is new, and makes 2,000 checks a second where the other stages make 8,000.
+
+The fixes after `1598ff51`, up to `fa7d0aee`, only add to the tests.
