@@ -60,3 +60,6 @@ The first version named a peer, and not its run. A ping is a time since boot. So
 | the cluster's `a_reverted_node_and_one_that_was_paused_after_its_snapshot_make_no_proof` | Real nodes state ties that agree, and an earlier reply of one is no proof beside a later one of the other. |
 
 No real guest was reverted against the rule itself. The guests' harness forwards no datagrams to a node inside one.
+
+Four of the 8 tests of `guests` ran to their end on a crowded machine, after the rule was added. The paused and reverted server, the reverted node and the briefly paused node passed. The control with a wrongly steady clock **failed**: its guest refused where it should have answered from the past. We did not trace that, so that run does not show that the others could fail.
+An earlier attempt booted no guest, since a binary of 318 MB with its line tables did not fit into 768 MB.
