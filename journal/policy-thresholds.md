@@ -137,7 +137,7 @@ A relay without caches holds no lease, unless it is over 4 ms from the nodes and
 
 ### Moves in 0.4
 
-A cache repeats an unanswered request after 500 ms. Only a distant cache's requests overlap, one every 50 ms (P4).
+A cache repeats an unanswered request after 500 ms. Only a distant cache's requests overlap, one every 50 ms, or about one in each round if that is longer (P4). A relay whose round is over 50 ms never comes to seem further away, since [its queue would pass for distance](bugs/private_caches_collapse.md).
 
 | state | the cache | until |
 | --- | --- | --- |

@@ -487,8 +487,8 @@ A promise about time or recovery was broken.
 | [`roster replace` of a cluster's only node never finished](only_node_is_never_replaced.md) | mended |
 | [A restore reported success while only one node had loaded](restore_returns_while_nodes_load.md) | mended |
 | [A server that was far behind could take much longer than 5 s to answer again](far_behind_server_answers_late.md) | mended |
-| [One hostile server can keep healthy ones from loading or catching up](one_server_fills_a_nodes_link.md) | fixed |
-| [A server that has spent its allowance for downloads can take over 5 s to answer again](spent_allowance_delays_recovery.md) | fixed |
+| [One hostile server can keep healthy ones from loading or catching up](one_server_fills_a_nodes_link.md) | mended |
+| [A server that has spent its allowance for downloads can take over 5 s to answer again](spent_allowance_delays_recovery.md) | mended |
 | [A new agent went back to other servers after one had spoilt its first download](spoilt_first_download_is_shared_again.md) | mended |
 | [A very distant server refuses for some seconds when its feeder freezes](distant_server_refuses_for_seconds.md) | mended |
 | [Servers refuse while the nodes are cut off from each other](split_nodes_serve_nobody.md) | mended |

@@ -1,6 +1,6 @@
 # One hostile server can keep healthy ones from loading or catching up
 
-State: fixed by [lanes and a gentle pace](../relay-runtime.md#one-share-for-each-server), with tests in `feed/src/shares.rs`. The rest of this page is from before that.
+State: mended by [lanes and a gentle pace](../relay-runtime.md#one-share-for-each-server), with tests in `feed/src/shares.rs`. The rest of this page is from before that.
 
 **How it showed.** The attack ran on real processes, with 3 nodes, 3 healthy agents and a snapshot of about 80 MB. What each node sent from its link port was limited to 1 Gbit/s, with a queue of 20 ms.
 One server asked each node for snapshots on 64 links, and took about 119 MiB a second from each. A healthy agent that had been paused while the state was written did not answer within 27 s of waking, in 2 runs of 2. Without the attack it took 0.8 s, and promise 18 allows 5 s.

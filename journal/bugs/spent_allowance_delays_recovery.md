@@ -1,6 +1,6 @@
 # A server that has spent its allowance for downloads can take over 5 s to answer again
 
-State: fixed by [lanes and a gentle pace](../relay-runtime.md#one-share-for-each-server), with tests in `feed/src/shares.rs`. The rest of this page is from before that.
+State: mended by [lanes and a gentle pace](../relay-runtime.md#one-share-for-each-server), with tests in `feed/src/shares.rs`. The rest of this page is from before that.
 
 **How it showed.** In virtual time, a server's 8 private caches have each missed 100 MiB, and their links to one node keep breaking for 30 s. Once the network is sound they need 17 s to catch up, where promise 18 allows 5 s. They refuse meanwhile, and give no stale answer.
 On real processes, 8 agents with one name in a crash loop were refused snapshots from their 18th start on, and needed 12 and 18 s.
