@@ -6,7 +6,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 | state | pages | means |
 | --- | --- | --- |
 | **open** | 13 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 489 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| mended | 493 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
 
