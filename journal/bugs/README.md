@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 13 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 15 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 493 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
@@ -569,6 +569,8 @@ A promise about time or recovery was broken.
 | [A clean restart of an agent ends its sessions](restart_ends_sessions.md) | **open** |
 | [After a server with sessions has stalled, no removal is verified for 2 s](new_name_spoils_verdicts.md) | mended |
 | [On a starved machine, a leader that had lately restarted applied nothing for 7 s](restarted_leader_stops_applying.md) | mended |
+| [On a full machine, a large request puts servers over 1 s behind](large_request_delays_expiries.md) | **open** |
+| [Of two feeds that start together, one can exit](feeds_race_for_the_publication.md) | **open** |
 | [A few changes make every member write, or fetch, the whole state again](state_is_rewritten_whole.md) | mended |
 
 ## Changed tests

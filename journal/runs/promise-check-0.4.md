@@ -79,27 +79,52 @@ Every member is a process in a network namespace of its own, with default settin
 
 1. **Receipts and the audit trail fall far behind in a replay, and the log then waits for them.** All four runs of `staged-faults` failed. Its requests rewrite the same 5,000 names again and again. After a restart, the thread of receipts used 39 to 47 s of CPU time on a log that took 2 to 4 s to apply. A profile of the trail's thread had 90% in reading records, which walks a name's versions from the newest back to the one that was pinned. So the cost of each request grows with the lag.
    [The leader's stall](../bugs/restarted_leader_stops_applying.md) came 26 s after its start, which fits the end of those receipts. A node that is killed before then counts a failed replay, and its next start waits for every receipt around a suspect entry. No snapshot had been taken in a minute, so the replay after a power cut took up to 8 s.
-2. **Two feeds that start together race to make the publication**, and the loser ends with "already exists" where it should stand by.
+2. **[Two feeds that start together race to make the publication](../bugs/feeds_race_for_the_publication.md)**, and the loser ends with "already exists" where it should stand by.
 3. **70 members that apply 250,000 changes on 8 cores fall behind.** The manual does not count a server that is short of CPU time as healthy, and the rule cannot tell. `together-cadence` has the same crowd with smaller requests. That run also shared its cores with the script below.
-4. **After a power cut, checks waited for their restarting agent for over 3 s.** The manual allows 5 s for a restart. The rule allows that only after a clean stop.
+4. **After a power cut or a kill, checks waited for their restarting agent for over 3 s.** The manual allows 5 s for a restart. The rule allows that only after a clean stop.
 5. **A grant arrived a few milliseconds after its own expiry, was applied, and was expired by the next entry.** The model takes such a grant for a removal, by the entry's time. The nodes go by the time that most of their clocks are known to have reached, which is a little earlier. No check was allowed by it.
 6. **With no leader, one check was refused as `expiry_overdue` 2.5 ms before the expiry that decided it.** It could have waited, but other grants that it read were over 1 s overdue. Promise 15 allows so early a refusal only to a check that may not wait. We did not trace it further.
+7. **[Beside 5 nodes on 8 cores, requests of 250,000 changes put servers over 1 s behind](../bugs/large_request_delays_expiries.md).** The cause is unknown. Release 0.3 passed `large` with 5 nodes and seed 4056, in its one run.
+
+The stall of the first is mended, and its slow start only in part. The second and the seventh are open.
+
+## The runs on `15ac96d3`
+
+This is the release build with the first cause mended. **It lacks the four later commits from `15f92ab6` to `7b8d79d0`**, which change the protocol, the cache and the worker, so this check does not cover those. There were 4 runs, of which 3 passed, with 856,378 decisions, 9,212 acknowledged writes and 228 faults. Other work filled the other 24 cores.
+
+| scenario | nodes | clock | seed | cores | decisions | faults | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `together` | 3 | auto | 4201 | 8 | 273,240 | 63 | pass |
+| `together` | 5 | auto | 4202 | 8 | 199,071 | 61 | **Expiry, Blocking, Standing**: expiries were 1.3 s late, and a guard was silent for 1.5 s (7). A check waited for 3.2 s for an emptied agent (4) |
+| `together-cadence` | 3 | auto | 4204 | 8 | 107,099 | 47 | pass |
+| `together-halves` | 3 | auto | 4203 | 8 | 276,968 | 57 | pass |
+
+| evidence, in those runs that have everything together | |
+| --- | --- |
+| answered checks; those by an agent or worker of 0.3; those of distant workers with witnesses | 467,461; 240,707; 80,128 |
+| acknowledged writes | 9,212 |
+| commits; checks after a wait; checks after `remote_apply` | 1,860; 26,756; 13,497 |
+| requests at a guard; sessions that were revoked | 8,688; 4,176 |
+| receipts beside sessions; sessions that outlasted a reply | 932; 30 |
 
 ## The runs on `1598ff51`
 
-There were 58 runs, of which 45 passed, with 6,298,770 decisions, 168,751 acknowledged writes and 1,342 faults. They had cores to themselves, but the machine's other 24 were overloaded, with a load of 100 to 640. Runs on 4 cores went two at a time. Seeds 4001 and 4003 also shared theirs with the script below, and 4004 with 4100.
+There were 67 runs, of which 49 passed, with 7,491,142 decisions, 224,145 acknowledged writes and 1,472 faults. They had cores to themselves, but the machine's other 24 were overloaded, with a load of 70 to 640. Runs on 4 cores went two at a time. Seeds 4001 and 4003 also shared theirs with the script below, and 4004 with 4100.
 
 | scenario | nodes | clock | seed | cores | decisions | faults | result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `together` | 3 | auto | 4101 | 8 | 317,680 | 62 | **Alive**: a feed ended (2) |
 | `together` | 5 | steady | 4105 | 8 | 453,227 | 66 | pass |
+| `together` | 5 | auto | 4107 | 8 | 220,671 | 62 | **Expiry, Available, Standing**: expiries were 1.3 s late, a healthy server refused one check, and a guard was silent for 1.5 s (7) |
 | `together-brief` | 3 | auto | 4100 | 8 | 64,522 | 1 | **Trail, Staged**: the checker's mistake: it held the feed's entries against requests of its own. Judged again, it passes |
 | `together-cadence` | 3 | auto | 4106 | 8 | 186,501 | 49 | **Alive**: a feed ended (2) |
 | `together-crowd` | 3 | auto | 4104 | 8 | 131,019 | 49 | **Expiry, Available, Alive, Relay, Relays, Standing, Mixed**: healthy servers refused for up to 3.9 s (3), and a feed ended (2) |
 | `together-halves` | 3 | auto | 4103 | 8 | 368,447 | 57 | pass |
+| `together-halves` | 5 | steady | 4108 | 8 | 399,397 | 58 | **Expiry, Standing**: expiries were 1.1 s late, and two guards were silent for 1.5 s (7) |
 | `together-sites` | 3 | auto | 4102 | 8 | 294,271 | 43 | **Alive**: a feed ended (2) |
 | `amnesia` | 3 | auto | 4015 | 4 | 63,863 | 11 | pass |
 | `amnesia` | 5 | steady | 4016 | 4 | 58,799 | 11 | pass |
+| `burst` | 3 | steady | 4053 | 8 | 40,294 | 0 | pass |
 | `chaos` | 5 | auto | 4011 | 4 | 57,932 | 94 | pass |
 | `chaos` | 3 | steady | 4012 | 4 | 88,694 | 72 | pass |
 | `flapping` | 5 | auto | 4021 | 4 | 87,432 | 40 | pass |
@@ -109,14 +134,17 @@ There were 58 runs, of which 45 passed, with 6,298,770 decisions, 168,751 acknow
 | `frozen` | 3 | auto | 4045 | 4 | 154,369 | 8 | pass |
 | `frozen` | 5 | steady | 4046 | 4 | 121,034 | 8 | **Receipt, Expiry**: 1 ms (5) |
 | `large` | 3 | auto | 4051 | 8 | 118,867 | 0 | pass |
+| `large` | 5 | steady | 4056 | 8 | 116,020 | 0 | **Expiry**: expiries were 1.4 s late (7) |
 | `limping` | 3 | auto | 4019 | 4 | 166,285 | 6 | pass |
 | `limping` | 5 | steady | 4020 | 4 | 150,273 | 6 | pass |
 | `long-faults` | 3 | auto | 4049 | 4 | 58,085 | 13 | pass |
 | `long-faults` | 5 | steady | 4050 | 4 | 41,102 | 19 | pass |
+| `mass-expiry` | 3 | auto | 4055 | 8 | 56,786 | 0 | pass |
 | `mixed` | 3 | auto | 4005 | 4 | 227,517 | 46 | pass |
 | `mixed` | 5 | steady | 4006 | 4 | 241,666 | 47 | pass |
 | `no-leader` | 3 | auto | 4029 | 4 | 45,928 | 2 | pass |
 | `no-leader` | 5 | steady | 4030 | 4 | 28,919 | 2 | pass |
+| `offboard` | 3 | auto | 4054 | 8 | 151,633 | 0 | pass |
 | `overdue` | 3 | auto | 4037 | 4 | 16,879 | 1 | pass |
 | `overdue` | 5 | steady | 4038 | 4 | 19,509 | 1 | pass |
 | `pauses` | 3 | auto | 4039 | 4 | 83,409 | 5 | pass |
@@ -125,6 +153,8 @@ There were 58 runs, of which 45 passed, with 6,298,770 decisions, 168,751 acknow
 | `power-cut` | 5 | steady | 4014 | 4 | 64,893 | 6 | pass |
 | `relays` | 3 | auto | 4025 | 4 | 126,135 | 12 | pass |
 | `relays` | 5 | steady | 4026 | 4 | 91,165 | 12 | **Receipt, Expiry**: 14 ms (5) |
+| `replay` | 3 | steady | 4052 | 8 | 117,385 | 2 | pass |
+| `replay` | 5 | auto | 4057 | 8 | 90,186 | 2 | **Expiry**: expiries were 1.2 s late (7) |
 | `returning` | 3 | auto | 4043 | 4 | 203,412 | 8 | pass |
 | `returning` | 5 | steady | 4044 | 4 | 152,451 | 8 | pass |
 | `roster` | 3 | auto | 4035 | 4 | 32,402 | 5 | pass |
@@ -147,10 +177,11 @@ There were 58 runs, of which 45 passed, with 6,298,770 decisions, 168,751 acknow
 | `staged-faults` | 3 | steady | 4002 | 4 | 87,132 | 25 | **Progress**: the leader applied nothing for 5.1 s (1) |
 | `staged-faults` | 5 | auto | 4003 | 4 | 44,911 | 23 | **Recover, Blocking**: a server refused for 6.0 s after a power cut (1), and checks waited for 4.6 s (4) |
 | `staged-faults` | 5 | steady | 4004 | 4 | 81,742 | 25 | **Recover, Blocking**: a node loaded for 33 s (1), and checks waited for 4.2 s (4) |
+| `staged-twice` | 3 | auto | 4061 | 4 | 0 | 6 | **Recover**: the node was not back after 30 s, or at the end, so no answer was judged (1) |
 | `waves` | 3 | auto | 4033 | 4 | 76,731 | 5 | pass |
 | `waves` | 5 | steady | 4034 | 4 | 63,816 | 5 | pass |
 
-A first attempt at 50 of these started no member, because `nft` was not installed.
+`burst`, `offboard` and `mass-expiry` ran on only one clock, for lack of time. A first attempt at 50 of these started no member, because `nft` was not installed.
 
 ## With the first cause mended
 

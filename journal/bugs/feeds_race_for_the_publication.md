@@ -1,0 +1,11 @@
+# Of two feeds that start together, one can exit
+
+State: open.
+
+**How it showed.** [A check from outside](../runs/promise-check-0.4.md#what-broke) started two feeds for a new source at the same moment. In several runs the second exited with 1, and "cannot run `CREATE PUBLICATION inforce_rota FOR TABLE shifts`", because that already existed. The other feed followed the tables, and no commit was confirmed early.
+
+**Cause.** Both find no publication, and both make it. The loser takes that error as final, where it should stand by.
+
+**Fix.** None yet. It needs a source that has no publication. The packaged unit starts the feed again after 1 s, and it then stands by.
+
+**Test.** None.
