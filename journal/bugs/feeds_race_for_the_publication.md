@@ -6,6 +6,6 @@ State: open.
 
 **Cause.** Both find no publication, and both make it. The loser takes that error as final, where it should stand by.
 
-**Fix.** None yet. It needs a source that has no publication. The packaged unit starts the feed again after 1 s, and it then stands by.
+**Fix.** Since `5438b329` the feed tries again after PostgreSQL's errors 42710 and 23505, which say that the publication exists. No test shows that this mends it, so the bug counts as open. The race needs a source that has no publication, and the packaged unit starts a feed that has exited again after 1 s.
 
 **Test.** None.
