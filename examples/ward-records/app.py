@@ -73,7 +73,10 @@ def put_in_force() -> None:
     """Returns once all that has committed is in force on every server."""
     if is_followed:
         with database.connect() as connection:
-            lsn = connection.exec_driver_sql("SELECT pg_current_wal_insert_lsn()::text").scalar()
+            lsn = connection.exec_driver_sql(
+                "SELECT pg_current_wal_insert_lsn() || '@'"
+                " || extract(epoch FROM pg_postmaster_start_time())"
+            ).scalar()
         admin.wait_for_commit("charts", lsn)
 
 

@@ -86,10 +86,10 @@ A check allowed what had been revoked, had expired, or was never so.
 | what went wrong | state |
 | --- | --- |
 | [A server that old nodes fed was late to hear a new node](new_node_is_asked_late.md) | mended |
-| [The feed confirms commits to a table that it no longer follows](standby_confirms_past_a_replaced_table.md) | **open** |
+| [The feed confirms commits to a table that it no longer follows](standby_confirms_past_a_replaced_table.md) | mended |
 | [A wait for a commit goes by another server's LSN](wait_goes_by_another_servers_lsn.md) | **open** |
 | [A feed with an older file took a source over](older_file_takes_a_source_over.md) | mended |
-| [A source's refused tuple kept its old expiry](refused_tuple_keeps_its_expiry.md) | mended |
+| [A source's refused tuple kept its old expiry](refused_tuple_keeps_its_expiry.md) | **open** |
 | [A detached partition kept its tuples](detached_partition_keeps_its_tuples.md) | mended |
 | [A cluster replaced one that was founded just after it, and a server went back to it](two_foundings_replace_each_other.md) | mended |
 | [After a restore or a forced `init` that was dated too early, servers followed old nodes that returned](misdated_history_lets_old_nodes_return.md) | mended |

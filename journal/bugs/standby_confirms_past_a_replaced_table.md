@@ -1,6 +1,6 @@
 # The feed confirms commits to a table that it no longer follows
 
-State: **open** in part. What remains concerns only commits that opt in with `remote_apply`.
+State: mended.
 
 **How it showed.** With the feed as the synchronous standby, and a row in `shifts` whose tuple is in force:
 
@@ -34,5 +34,21 @@ So a transaction that waits for a lock is passed over, since it cannot have comm
 The feed cannot tell a harmless change to those rows, such as `SET NOT NULL` on a mapped column, from a conversion. Commits that opt in also wait while such a migration is open.
 The look took 0.19 ms in the database for 2 tables, and now takes 0.36. Each is the least of 200 runs, on PostgreSQL 15 and a crowded machine.
 
-**What remains.** A change that only adds rows to the catalog leaves no such trace. A commit that makes a table of the same name earlier in the `search_path` is confirmed early, as `known_issue_a_commit_that_hides_its_table_behind_another_is_confirmed` shows. A file that names the schema is not affected.
-By reading, so is one that gives a mapped table a child with `INHERITS`, after which the feed refuses that table.
+## Changes that only add rows
+
+The first fix missed two commits that replace none of those rows. One made a table of the same name earlier in the `search_path`. The other gave a mapped table a child, and put a block into that.
+
+| way to see a table that hides another | verdict |
+| --- | --- |
+| A lock on an earlier schema | Every new object there takes it. And the commit may itself make that schema, such as `"$user"`, which the default path names. |
+| A lock on a relation that is not visible | Every `CREATE TABLE` in the database would hang. A rename would still pass. |
+| Read a name without a schema as `public.NAME`, whatever the path says | The application would go on in the new table, and the feed would confirm commits that it does not follow. |
+| **The same, and stop once the path leads elsewhere** | Chosen. The commit changes nothing that the file maps, so it is rightly confirmed. Once it is visible, the feed confirms nothing more, and asks for the schema. |
+
+Whoever adds a child holds `SHARE UPDATE EXCLUSIVE` on the parent, and replaces its row in `pg_class` to set `relhassubclass`. `ANALYZE` does only the first, and `TRUNCATE` only the second, so the feed withholds on both together.
+That flag stays set after a child is dropped, until the next `ANALYZE`. Meanwhile the lock alone counts.
+The locks are read after the snapshot. A transaction that ends between the two was not waiting for the feed, and nobody else can have written to its child before the LSN was taken.
+
+**Test.** `a_table_that_hides_a_mapped_one_stops_the_feed` and `a_commit_that_gives_its_table_a_child_is_not_confirmed`.
+
+**Cost.** A table outside `public` needs its schema in the file. A commit that opts in also hangs if it sets a table's storage parameters, or both truncates and analyzes it.

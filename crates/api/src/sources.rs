@@ -69,6 +69,82 @@ impl fmt::Display for Lsn {
     }
 }
 
+/// One run of one PostgreSQL server, as `extract(epoch FROM pg_postmaster_start_time())` spells it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "String", into = "String")]
+#[schema(value_type = String, pattern = r"^[0-9]{1,12}\.[0-9]{6}$")]
+pub struct ServerRun(u64);
+
+/// A place in the log of one server, such as `16/B374D848@1767225600.123456`. With no server, it is
+/// taken for a place in the log of whichever one the feed follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct ServerLsn {
+    /// The place.
+    pub lsn: Lsn,
+    /// After a failover or a restore, another server gives the same places to other commits.
+    pub server: Option<ServerRun>,
+}
+
+/// A text that is no [`ServerLsn`], or no [`ServerRun`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "an LSN and its server are spelled like 16/B374D848@1767225600.123456, as `SELECT \
+     pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time())` gives them"
+)]
+pub struct BadServerLsn;
+
+impl FromStr for ServerRun {
+    type Err = BadServerLsn;
+
+    fn from_str(text: &str) -> Result<Self, BadServerLsn> {
+        let (seconds, micros) = text.split_once('.').ok_or(BadServerLsn)?;
+        let digits = [seconds, micros].concat();
+        let is_plain = (1..=12).contains(&seconds.len())
+            && micros.len() == 6
+            && digits.bytes().all(|it| it.is_ascii_digit());
+        digits.parse().ok().filter(|_| is_plain).map(Self).ok_or(BadServerLsn)
+    }
+}
+
+impl TryFrom<String> for ServerRun {
+    type Error = BadServerLsn;
+
+    fn try_from(text: String) -> Result<Self, BadServerLsn> {
+        text.parse()
+    }
+}
+
+impl From<ServerRun> for String {
+    fn from(ServerRun(micros): ServerRun) -> Self {
+        format!("{}.{:06}", micros / 1_000_000, micros % 1_000_000)
+    }
+}
+
+impl FromStr for ServerLsn {
+    type Err = BadServerLsn;
+
+    fn from_str(text: &str) -> Result<Self, BadServerLsn> {
+        let (lsn, server) = text.split_once('@').unzip();
+        let lsn = lsn.unwrap_or(text).parse().map_err(|BadLsn| BadServerLsn)?;
+        Ok(Self { lsn, server: server.map(str::parse).transpose()? })
+    }
+}
+
+impl TryFrom<String> for ServerLsn {
+    type Error = BadServerLsn;
+
+    fn try_from(text: String) -> Result<Self, BadServerLsn> {
+        text.parse()
+    }
+}
+
+impl From<ServerLsn> for String {
+    fn from(ServerLsn { lsn, server }: ServerLsn) -> Self {
+        server.map_or_else(|| lsn.to_string(), |it| format!("{lsn}@{}", Self::from(it)))
+    }
+}
+
 /// A source, and how one node sees its feed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SourceStatus {
@@ -138,10 +214,15 @@ pub struct SourceRelations {
 pub struct CommitWait {
     /// The source's name.
     pub source: SourceName,
-    /// What `SELECT pg_current_wal_insert_lsn()` gave after the commit. Without it, the wait is for
-    /// all that the database had committed before the call.
+    /// What `SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time())`
+    /// gave after the commit, on the same connection. Without it, the wait is for all that the feed's
+    /// server had committed before the call.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub lsn: Option<Lsn>,
+    #[schema(
+        value_type = Option<String>,
+        pattern = r"^[0-9A-Fa-f]{1,8}/[0-9A-Fa-f]{1,8}(@[0-9]{1,12}\.[0-9]{6})?$"
+    )]
+    pub lsn: Option<ServerLsn>,
 }
 
 /// Every commit up to `lsn` is in force.
@@ -180,6 +261,8 @@ pub struct FeedAnswer {
     pub round: u64,
     /// Up to the question's `lsn`, or to the end of the database's log if that comes first.
     pub in_force: CommitInForce,
+    /// The one whose log that is. Without it, no wait that names a server succeeds.
+    pub server: Option<ServerRun>,
 }
 
 /// A node's reply to a report.
@@ -201,6 +284,16 @@ mod tests {
         assert_eq!(Lsn(0x1_0000_00A0).to_string(), "1/A0");
         for wrong in ["", "16", "/1", "1/", "+1/1", "1/100000000", "1/2/3", "0x1/1"] {
             assert_eq!(wrong.parse::<Lsn>(), Err(BadLsn), "{wrong}");
+        }
+    }
+
+    #[test]
+    fn an_lsn_may_name_its_server() {
+        for right in ["1/A0", "1/A0@1767225600.000450", "1/A0@999999999999.999999"] {
+            assert_eq!(String::from(right.parse::<ServerLsn>().unwrap()), right);
+        }
+        for wrong in ["@1.000000", "1/1@", "1/1@1", "1/1@1.5", "1/1@+1.000000", "1/1@.000000"] {
+            assert_eq!(wrong.parse::<ServerLsn>(), Err(BadServerLsn), "{wrong}");
         }
     }
 }

@@ -6,12 +6,16 @@ use tokio_postgres::types::Type;
 use crate::database::Connection;
 use crate::source::Source;
 
+/// A name without a schema must mean a table of `public`. If the `search_path` decided, a commit could
+/// put another table in its place, and leave nothing that [`UNSEEN`] can find.
 const TABLE: &str = "SELECT oid, oid::regclass::text, relreplident::text,
         CASE WHEN relkind = 'p' OR EXISTS (SELECT FROM pg_inherits WHERE inhparent = pg_class.oid)
                 THEN 'it has partitions or children, which come and go with no word in the stream: map each by itself'
             WHEN relkind <> 'r' THEN 'it is no plain table, so it has no stream'
             WHEN relpersistence <> 'p' THEN 'it is unlogged, so it has no stream' END,
-        nullif(pg_partition_root(oid)::oid, oid)::regclass::text, $2::text::regclass::text
+        nullif(pg_partition_root(oid)::oid, oid)::regclass::text, $2::text::regclass::text,
+        (SELECT format('%I.%I', nspname, relname) FROM pg_namespace n
+            WHERE n.oid = relnamespace AND nspname <> 'public' AND cardinality(parse_ident($1::text)) = 1)
     FROM pg_class WHERE oid = $1::text::regclass";
 
 /// A key that can be deferred is no replica identity.
@@ -39,6 +43,8 @@ pub(crate) const FINGERPRINT: &str = "(SELECT string_agg(concat_ws(' ', c.oid, r
 /// Whether a transaction that changes the fingerprint may be in the log already. One that waits for a
 /// standby is not visible, but has left its id in the `xmax` of each row of the catalog that it replaces.
 /// A table's name is watched in its row type, since a `TRUNCATE` replaces its row of `pg_class` too.
+/// So does its first child, whose maker also holds a lock that a `TRUNCATE` does not take. While that
+/// row still tells of a former child, the lock is the only sign.
 /// A transaction that waits for a lock has not committed, and may be waiting for one that waits for the feed.
 ///
 /// It is NULL if there is none, and true if it has no table to itself, so that the stream may also miss
@@ -48,6 +54,12 @@ pub(crate) const UNSEEN: &str = "(SELECT bool_or(locked IS NULL)
         pg_snapshot_xmin(pg_current_snapshot()) AS oldest,
         LATERAL (SELECT c.oid, xmax FROM pg_type WHERE oid = c.reltype
             UNION ALL SELECT c.oid, xmax FROM pg_attribute WHERE attrelid = c.oid AND attname = ANY($2::text[]::name[])
+            UNION ALL SELECT c.oid, CASE WHEN c.relhassubclass THEN holder ELSE c.xmax END FROM (
+                SELECT unnest(array_agg(transactionid) FILTER (WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'))
+                FROM pg_locks WHERE c.relhassubclass OR age(c.xmax) <= age(oldest::xid)
+                GROUP BY virtualtransaction HAVING bool_and(granted) AND bool_or(mode = 'ShareUpdateExclusiveLock'
+                    AND relation = c.oid AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+                ) AS holders (holder)
             UNION ALL SELECT NULL, xmax FROM pg_namespace WHERE oid = c.relnamespace
             UNION ALL SELECT NULL, e.xmax FROM pg_enum e WHERE enumtypid IN (
                 WITH RECURSIVE base (kind) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND attname = ANY($2::text[]::name[])
@@ -92,6 +104,9 @@ impl Layout {
         for (nth, table) in source.tables().enumerate() {
             let read = async {
                 let found = database.query_one(TABLE, &[&table.name, &table.partition_of]).await?;
+                if let Some(whole) = found.get::<_, Option<&str>>(6) {
+                    bail!("the search_path leads to {whole}, outside `public`, so name its schema");
+                }
                 let oid: u32 = found.get(0);
                 let place = layouts.iter().position(|it| it.oid == oid).unwrap_or(layouts.len());
                 if place == layouts.len() {

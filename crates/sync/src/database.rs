@@ -34,7 +34,7 @@ const SETTINGS: &str = "SET row_security = off; SET DateStyle = ISO; SET TimeZon
     SET synchronous_commit = local; SET statement_timeout = 0;
     SET idle_in_transaction_session_timeout = '60s';";
 
-const SERVER: &str = "SELECT pg_postmaster_start_time()::text";
+const SERVER: &str = "SELECT extract(epoch FROM pg_postmaster_start_time())::text";
 
 /// Begins a transaction that sees every table as it was at its first query.
 pub(crate) const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";

@@ -166,10 +166,11 @@ pub(crate) async fn keep_reporting(
     probe: Arc<Probe>,
 ) -> Result<()> {
     let node = node.with_timeout(REPORT_TIMEOUT);
+    let server = Some(probe.database.server.parse()?);
     let find = async |round, lsn| {
         let sight = probe.clear_look(lsn).await?;
         let in_force = probe.until_in_force(probe.reachable(sight).await?).await?;
-        anyhow::Ok(FeedAnswer { round, in_force })
+        anyhow::Ok(FeedAnswer { round, in_force, server })
     };
     let mut pending: Option<Pin<Box<_>>> = None;
     let mut answer = None;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use inforce_api::{Change, CommitWait, Lsn, Reason, SourceName, WriteRequest};
+use inforce_api::{Change, CommitWait, Reason, ServerLsn, SourceName, WriteRequest};
 
 use crate::connection::Connection;
 use crate::failure::NOT_VERIFIED;
@@ -19,13 +19,16 @@ pub(crate) enum Command {
     ///
     /// Exits with 3 if some row of the source gives no tuple although it should, and with 75 if the
     /// feed has not caught up. Any administrator may wait, even one without a right.
-    #[command(after_help = "Example:\n  inforce source wait rota 16/B374D848 --cluster demo")]
+    #[command(
+        after_help = "Example:\n  inforce source wait rota 16/B374D848@1767225600.123456 --cluster demo"
+    )]
     Wait {
         /// The name in the source's file.
         source: SourceName,
-        /// What `SELECT pg_current_wal_insert_lsn()` gave after the commit. Without it, wait for
-        /// all that has committed so far.
-        lsn: Option<Lsn>,
+        /// What `SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM
+        /// pg_postmaster_start_time())` gave after the commit. Without it, wait for all that the
+        /// feed's server has committed so far.
+        lsn: Option<ServerLsn>,
         #[command(flatten)]
         connection: Connection,
     },

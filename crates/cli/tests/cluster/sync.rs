@@ -8,10 +8,11 @@ mod scene;
 
 use std::fs;
 
+use inforce_api::AuditQuery;
 use serde_json::{Value, json};
 
 use self::postgres::Postgres;
-use crate::harness::{Cluster, Ran};
+use crate::harness::{Cluster, Ran, eventually};
 
 const SHIFTS: &str = r#"
 [[table]]
@@ -85,6 +86,9 @@ async fn a_dry_run_shows_each_difference_and_changes_nothing() {
     ] {
         write(&cluster, tuple).await;
     }
+    // The leader logs by itself when the last write was in force.
+    let trail = async || cluster.client.audit(&AuditQuery::default()).await.unwrap().entries;
+    eventually("the log is quiet", async || trail().await[0].in_force_by.is_some()).await;
     let before = cluster.client.status().await.unwrap().committed;
     let blocks = "[[table]]\nname = '\"Odd\".\"block list\"'\nuser = 'user:{who \"?\"}'\nrelation = 'blocked'\nobject = 'ward:{ward}'";
     let ran = compare(&cluster, &database.address(), &format!("{SHIFTS}{blocks}"), "").await;

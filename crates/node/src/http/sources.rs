@@ -10,9 +10,9 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{
-    CommitInForce, CommitWait, FeedQuestion, FeedReport, Lsn, Name, PageSize, Problem, ProblemKind,
-    Rights, SourceList, SourceName, SourceQuery, SourceRelations, SourceStatus, SourceTuplesQuery,
-    TuplesPage,
+    CommitInForce, CommitWait, FeedAnswer, FeedQuestion, FeedReport, Lsn, Name, PageSize, Problem,
+    ProblemKind, Rights, SourceList, SourceName, SourceQuery, SourceRelations, SourceStatus,
+    SourceTuplesQuery, TuplesPage,
 };
 use inforce_http::{Failures, Query};
 use inforce_ledger::{Pin, Selection, Source};
@@ -95,7 +95,7 @@ pub(super) async fn relations(
 /// Wait until a commit of a source's database is in force
 ///
 /// Any administrator may ask, even one without a right. After a 503 the commit still stands, and
-/// may not be in force yet: ask again.
+/// may not be in force yet: ask again. After a 409 it may have been lost.
 #[utoipa::path(
     post,
     path = "/v1/sources/wait",
@@ -118,11 +118,24 @@ pub(super) async fn wait(
         source.take_if(|source| owned.iter().all(|it| pin.store_id(it) != Some(&*source.store)));
     }
     source.ok_or_else(|| Refusal::NoSuch("source".into()))?;
-    let Ok(Ok(in_force)) = timeout(WAIT_TIMEOUT, api.feeds.wait(&name, lsn)).await else {
+    let named = lsn.and_then(|it| it.server);
+    let lsn = lsn.map(|it| it.lsn);
+    let answered = timeout(WAIT_TIMEOUT, api.feeds.wait(&name, lsn)).await;
+    let Ok(Ok(FeedAnswer { in_force, server, .. })) = answered else {
         return Err(unavailable(format!(
             "the feed of {name} has not caught up, or does not run: the commit may not be in force"
         )));
     };
+    if named.is_some() && named != server {
+        return Err(Problem::new(
+            ProblemKind::Conflict,
+            format!(
+                "the feed of {name} follows another server than gave that LSN, or the server has \
+                 restarted: see that the rows have the commit, and wait for a new LSN. If that \
+                 fails too, the feed follows a server that has been replaced"
+            ),
+        ));
+    }
     match lsn.filter(|&it| it > in_force.lsn) {
         None => Ok(Json(in_force)),
         Some(lsn) => Err(Problem::new(

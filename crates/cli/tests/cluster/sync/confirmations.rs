@@ -3,13 +3,13 @@
 use std::fs;
 use std::time::Duration;
 
-use inforce_api::{CommitWait, Grant, Lsn};
+use inforce_api::{CommitWait, Grant, ProblemKind, ServerLsn};
 use inforce_local::Process;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use tokio_postgres::Client;
 
-use super::postgres::Postgres;
+use super::postgres::{END_OF_LOG, Postgres};
 use super::scene::{BLOCKS, Scene};
 use super::{SHIFTS, TABLE};
 use crate::harness::{Answer, TIMEOUT, Worker, eventually, logged};
@@ -39,20 +39,24 @@ async fn is_not_confirmed_early(setup: &str, change: &str) {
     scene.database.run(setup);
     let feed = standing_by(&scene).await;
     assert_eq!(scene.tuples().await, [ANA]);
+    hangs_until_cancelled(&scene, &feed, change).await;
+    scene.commit("SELECT").await;
+    assert!(!scene.tuples().await.iter().any(|it| it == ANA), "{change}");
+}
+
+async fn hangs_until_cancelled(scene: &Scene, feed: &Process, change: &str) {
     let session = scene.database.connect().await.unwrap();
     let statements = format!("{OPT_IN}; {change}");
     let mut commit = Box::pin(session.batch_execute(&statements));
     tokio::select! {
         ended = &mut commit => panic!("it was confirmed ({ended:?}): {change}"),
-        _ = logged(&feed, "confirming nothing") => {}
+        _ = logged(feed, "confirming nothing") => {}
         // Before release 18 the stream fails at a dropped publication, and so never passes the commit.
-        _ = logged(&feed, r#"publication "inforce_rota" does not exist"#) => {}
+        _ = logged(feed, r#"publication "inforce_rota" does not exist"#) => {}
     }
     scene.until_a_commit_waits().await;
     scene.database.run(CANCEL);
     commit.await.unwrap();
-    scene.commit("SELECT").await;
-    assert!(!scene.tuples().await.iter().any(|it| it == ANA), "{change}");
 }
 
 #[tokio::test]
@@ -264,32 +268,61 @@ async fn a_partition_gives_tuples_only_while_it_is_attached() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
-#[should_panic(expected = "it was confirmed (Ok")]
-async fn known_issue_a_commit_that_hides_its_table_behind_another_is_confirmed() {
-    is_not_confirmed_early(
-        "CREATE SCHEMA next; ALTER DATABASE postgres SET search_path = next, public",
-        "CREATE TABLE next.shifts (LIKE public.shifts INCLUDING ALL)",
-    )
-    .await;
-}
+async fn a_table_that_hides_a_mapped_one_stops_the_feed() {
+    let scene = Scene::start(0).await;
+    scene
+        .database
+        .run("CREATE SCHEMA next; ALTER DATABASE postgres SET search_path = next, public");
+    let feed = standing_by(&scene).await;
+    scene.database.run("CREATE TABLE next.shifts (LIKE public.shifts INCLUDING ALL)");
+    scene.cluster.inforce("source wait rota --timeout 1s").run().await.ended(75, "");
+    logged(&feed, "leads to next.shifts").await;
+    assert_eq!(scene.tuples().await, [ANA]);
 
-fn end_of_log(database: &Postgres) -> Lsn {
-    database.run("SELECT pg_current_wal_insert_lsn()").parse().unwrap()
-}
-
-/// Ana's shift has been deleted, so a wait that succeeds must have put that in force.
-async fn wait_for_the_deletion(scene: &Scene, lsn: Lsn) {
-    let client = scene.cluster.client.clone().with_timeout(Duration::from_secs(10));
-    let wait = CommitWait { source: "rota".parse().unwrap(), lsn: Some(lsn) };
-    if client.wait_for_commit(&wait).await.is_ok() {
-        assert_eq!(scene.tuples().await, [""; 0], "the wait has succeeded");
+    feed.stop().await;
+    scene.cluster.inforce("sync rota.toml --dry-run").run().await.ended(1, "name its schema");
+    for (table, code, words) in [("public.shifts", 0, "0 differences"), ("next.shifts", 3, ANA)] {
+        scene.write_file(&SHIFTS.replace("shifts", table));
+        scene.cluster.inforce("sync rota.toml --dry-run").run().await.ended(code, words);
     }
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
-#[should_panic(expected = "the wait has succeeded")]
-async fn known_issue_a_wait_succeeds_for_a_commit_that_a_failover_has_lost() {
+async fn a_commit_that_gives_its_table_a_child_is_not_confirmed() {
+    let create = "CREATE TABLE more () INHERITS (blocks)";
+    for (setup, change) in [
+        ("SELECT", create),
+        (
+            "CREATE TABLE more (LIKE blocks)",
+            "SAVEPOINT s; ALTER TABLE more INHERIT blocks; RELEASE s",
+        ),
+        (&format!("{create}; DROP TABLE more"), create),
+    ] {
+        let scene = Scene::start(0).await;
+        scene.database.run(setup);
+        let feed = standing_by(&scene).await;
+        let block = format!("BEGIN; {change}; INSERT INTO more VALUES ('ana', 4); COMMIT");
+        hangs_until_cancelled(&scene, &feed, &block).await;
+        logged(&feed, "it has partitions or children").await;
+    }
+}
+
+fn end_of_log(database: &Postgres) -> ServerLsn {
+    database.run(END_OF_LOG).parse().unwrap()
+}
+
+/// Ana's shift has been deleted, so a wait that succeeds must have put that in force.
+async fn wait_for_the_deletion(scene: &Scene, lsn: ServerLsn) {
+    let client = scene.cluster.client.clone().with_timeout(Duration::from_secs(10));
+    let wait = CommitWait { source: "rota".parse().unwrap(), lsn: Some(lsn) };
+    match client.wait_for_commit(&wait).await {
+        Ok(_) => assert_eq!(scene.tuples().await, [""; 0], "the wait has succeeded"),
+        Err(error) => assert_eq!(error.kind(), Some(ProblemKind::Conflict), "{error}"),
+    }
+}
+
+async fn lose_a_commit(given: fn(ServerLsn) -> ServerLsn) {
     let mut scene = Scene::start(0).await;
     scene.database.run(ADD_ANA);
     scene.database.run("DELETE FROM shifts");
@@ -297,13 +330,15 @@ async fn known_issue_a_wait_succeeds_for_a_commit_that_a_failover_has_lost() {
     scene.replace_database().await;
     scene.database.run(&format!("{ADD_ANA}; SELECT pg_switch_wal()"));
     let _feed = scene.feed("one").await;
-    wait_for_the_deletion(&scene, lost).await;
+    wait_for_the_deletion(&scene, given(lost)).await;
+
+    scene.database.run("DELETE FROM shifts");
+    let again = format!("source wait rota {}", scene.database.run(END_OF_LOG));
+    scene.cluster.inforce(&again).run().await.ended(0, "in force up to");
+    assert_eq!(scene.tuples().await, [""; 0]);
 }
 
-#[tokio::test]
-#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
-#[should_panic(expected = "the wait has succeeded")]
-async fn known_issue_a_feed_answers_for_a_replaced_primary_that_still_runs() {
+async fn commit_on_a_successor(given: fn(ServerLsn) -> ServerLsn) {
     let scene = Scene::start(0).await;
     scene.database.run(ADD_ANA);
     let _feed = scene.feed("one").await;
@@ -311,5 +346,58 @@ async fn known_issue_a_feed_answers_for_a_replaced_primary_that_still_runs() {
     successor.run(&format!("{TABLE} {ADD_ANA}"));
     successor.run("DELETE FROM shifts");
     scene.database.run("SELECT pg_switch_wal()");
-    wait_for_the_deletion(&scene, end_of_log(&successor)).await;
+    wait_for_the_deletion(&scene, given(end_of_log(&successor))).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+async fn a_wait_fails_for_a_commit_that_a_failover_has_lost() {
+    lose_a_commit(|it| it).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+async fn a_wait_fails_while_the_feed_follows_a_replaced_primary() {
+    commit_on_a_successor(|it| it).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+#[should_panic(expected = "the wait has succeeded")]
+async fn known_issue_a_wait_that_names_no_server_succeeds_for_a_lost_commit() {
+    lose_a_commit(|it| ServerLsn { server: None, ..it }).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+#[should_panic(expected = "the wait has succeeded")]
+async fn known_issue_a_wait_that_names_no_server_goes_by_a_replaced_primary() {
+    commit_on_a_successor(|it| ServerLsn { server: None, ..it }).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+#[should_panic(expected = "it outlasts its row's expiry")]
+async fn known_issue_a_refused_tuple_that_grants_and_denies_keeps_its_old_expiry() {
+    let scene = Scene::start(0).await;
+    let cluster = &scene.cluster;
+    let mut model: Value =
+        serde_json::from_slice(&fs::read(cluster.dir().join("model.json")).unwrap()).unwrap();
+    model["type_definitions"][1]["relations"]["inspector"] = json!({"difference": {
+        "base": {"computedUserset": {"relation": "visitor"}},
+        "subtract": {"computedUserset": {"relation": "nurse"}},
+    }});
+    fs::write(cluster.dir().join("both.json"), model.to_string()).unwrap();
+    cluster.inforce("model write ehr both.json").run().await.ended(0, "");
+    scene.database.run(ADD_ANA);
+    let feed = scene.feed("one").await;
+    model["type_definitions"][1]["metadata"]["relations"]["nurse"] =
+        json!({"directly_related_user_types": [{"type": "ward"}]});
+    fs::write(cluster.dir().join("narrow.json"), model.to_string()).unwrap();
+    cluster.inforce("model write ehr narrow.json --lift-lockout").run().await.ended(0, "");
+
+    scene.commit("UPDATE shifts SET ends = '2099-01-01Z'").await;
+    feed.kill();
+    cluster.inforce("model write ehr both.json").run().await.ended(0, "");
+    assert_ne!(scene.tuples().await, [ANA], "it outlasts its row's expiry");
 }

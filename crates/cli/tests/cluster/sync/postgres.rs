@@ -16,6 +16,10 @@ use crate::harness::eventually;
 
 pub(super) const PASSWORD: &str = "the-tests-own";
 
+/// What an application asks after its commit.
+pub(super) const END_OF_LOG: &str =
+    "SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time())";
+
 /// PostgreSQL will not run as root.
 const NOBODY: u32 = 65_534;
 

@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inforce_api::{CommitInForce, FeedQuestion, FeedReport, Lsn, SourceName};
+use inforce_api::{FeedAnswer, FeedQuestion, FeedReport, Lsn, SourceName};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -43,7 +43,7 @@ struct Wait {
     lsn: Lsn,
     /// The first question that was put after it began.
     round: u64,
-    answer: oneshot::Sender<CommitInForce>,
+    answer: oneshot::Sender<FeedAnswer>,
 }
 
 pub(super) struct Health {
@@ -78,7 +78,7 @@ impl Feeds {
         &self,
         source: &SourceName,
         lsn: Option<Lsn>,
-    ) -> oneshot::Receiver<CommitInForce> {
+    ) -> oneshot::Receiver<FeedAnswer> {
         let feed = self.of(source);
         let (answer, answered) = oneshot::channel();
         let mut heard = feed.heard.lock();
@@ -117,7 +117,7 @@ impl Heard {
         }
         if let Some(answer) = report.answer.filter(|it| it.round <= self.round) {
             for wait in self.waits.extract_if(.., |it| it.round <= answer.round) {
-                _ = wait.answer.send(answer.in_force);
+                _ = wait.answer.send(answer);
             }
         }
         self.waits.retain(|it| !it.answer.is_closed());
@@ -127,7 +127,7 @@ impl Heard {
 
 #[cfg(test)]
 mod tests {
-    use inforce_api::FeedAnswer;
+    use inforce_api::CommitInForce;
     use inforce_protocol::{Head, Token};
 
     use super::*;
@@ -139,7 +139,7 @@ mod tests {
         let token = Token { origin: Head::default().history.origin(), position: Position(7) };
         let report = |round: Option<u64>| {
             let in_force = CommitInForce { lsn: Lsn(900), token, bad_rows: 0 };
-            let answer = round.map(|round| FeedAnswer { round, in_force });
+            let answer = round.map(|round| FeedAnswer { round, in_force, server: None });
             let source = source.clone();
             feeds.hear(FeedReport { source, claim: Position(1), lag_ms: None, bad_rows: 0, answer })
         };
