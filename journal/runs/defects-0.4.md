@@ -27,6 +27,24 @@ These could not set their scene at first, apart from those that lacked an SDK's 
 | `mass_expiry_is_late` | Beside other scripts, a million grants were not written in the 23 s that it allows. | It passed. |
 | `paused_node_undoes_deactivation` | Beside 15 others, the emulated node did not answer within 60 s of its boot. | It passed, with fewer beside it. |
 
+## On the final code
+
+We chose 93 to run again: all of lost changes and stale answers, and those that failed at `b8d87f4a` and measure no time. They ran at nice 19 beside the full CI, with the SDKs' libraries of `1598ff51`. The other 219 were not run again.
+
+| build | run to their end | passed | showed a bug | set no scene |
+| --- | --- | --- | --- | --- |
+| `15ac96d3` | 73 | 71 | 0 | 2 |
+| `fa7d0aee`, the packaged static program | 58 | 56 | 0 | 2 |
+
+**Up to 12 of the static program's passes prove nothing.** Those scripts use code that injects faults through `LD_PRELOAD`, which a static program ignores. Without them, 89 of the 93 passed on one build or both.
+The others are `failover_drops_deactivation`, `late_resume_grants_again` and `long_timeout_grants_again`, which ran only on the static program, and the first of these:
+
+| no scene | why |
+| --- | --- |
+| `paused_node_undoes_deactivation`, on both | The emulated node took no request for 30 s. We suppose that it was starved, and did not trace it. |
+| `expired_grant_outlives_leader`, on the first | Its grant was not in place in time. It passed on the second. |
+| `torn_append_discards_the_log`, on the second | It could not hold up a static program's syncs. It passed on the first. |
+
 ## Adapted scenes
 
 No script's limit or verdict was changed.
