@@ -86,11 +86,32 @@ Every member is a process in a network namespace of its own, with default settin
 6. **With no leader, one check was refused as `expiry_overdue` 2.5 ms before the expiry that decided it.** It could have waited, but other grants that it read were over 1 s overdue. Promise 15 allows so early a refusal only to a check that may not wait. We did not trace it further.
 7. **[Beside 5 nodes on 8 cores, requests of 250,000 changes put servers over 1 s behind](../bugs/large_request_delays_expiries.md).** The cause is unknown. Release 0.3 passed `large` with 5 nodes and seed 4056, in its one run.
 
-The stall of the first is mended, and its slow start only in part. The second and the seventh are open.
+The stall of the first is mended, and its slow start only in part. The long replay after a power cut remains, and breaks the 5 s of promise 18 on 4 cores. The second and the seventh are open.
+
+## The runs on `fa7d0aee`
+
+This is the packaged, static binary of the last code. There were 6 runs, of which 6 passed, with 1,155,594 decisions, 18,078 acknowledged writes and 374 faults. All had 3 nodes, and **the scenarios that failed below were not repeated on it**, except the `together` ones with 3 nodes and other seeds.
+
+| scenario | nodes | clock | seed | cores | decisions | faults | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `together` | 3 | auto | 4301 | 8 | 225,754 | 61 | pass |
+| `together-cadence` | 3 | auto | 4302 | 8 | 118,818 | 52 | pass |
+| `together-halves` | 3 | auto | 4303 | 8 | 346,868 | 61 | pass |
+| `mixed` | 3 | auto | 4311 | 4 | 222,944 | 51 | pass |
+| `power-cut` | 3 | steady | 4312 | 4 | 107,653 | 6 | pass |
+| `site-chaos` | 3 | steady | 4313 | 4 | 133,557 | 143 | pass |
+
+| evidence, in those runs that have everything together | |
+| --- | --- |
+| answered checks; those by an agent or worker of 0.3; those of distant workers with witnesses | 385,539; 205,279; 47,307 |
+| acknowledged writes | 6,219 |
+| commits; checks after a wait; checks after `remote_apply` | 1,135; 16,242; 8,112 |
+| requests at a guard; sessions that were revoked | 6,184; 2,975 |
+| receipts beside sessions; sessions that outlasted a reply | 681; 18 |
 
 ## The runs on `15ac96d3`
 
-This is the release build with the first cause mended. **It lacks the four later commits from `15f92ab6` to `7b8d79d0`**, which change the protocol, the cache and the worker, so this check does not cover those. There were 4 runs, of which 3 passed, with 856,378 decisions, 9,212 acknowledged writes and 228 faults. Other work filled the other 24 cores.
+This is a release build with the leader's stall mended. It lacks the last four commits to the protocol, the cache and the worker. There were 12 runs, of which 8 passed, with 2,080,031 decisions, 39,355 acknowledged writes and 562 faults. Other work filled the other 24 cores.
 
 | scenario | nodes | clock | seed | cores | decisions | faults | result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -98,14 +119,14 @@ This is the release build with the first cause mended. **It lacks the four later
 | `together` | 5 | auto | 4202 | 8 | 199,071 | 61 | **Expiry, Blocking, Standing**: expiries were 1.3 s late, and a guard was silent for 1.5 s (7). A check waited for 3.2 s for an emptied agent (4) |
 | `together-cadence` | 3 | auto | 4204 | 8 | 107,099 | 47 | pass |
 | `together-halves` | 3 | auto | 4203 | 8 | 276,968 | 57 | pass |
-
-| evidence, in those runs that have everything together | |
-| --- | --- |
-| answered checks; those by an agent or worker of 0.3; those of distant workers with witnesses | 467,461; 240,707; 80,128 |
-| acknowledged writes | 9,212 |
-| commits; checks after a wait; checks after `remote_apply` | 1,860; 26,756; 13,497 |
-| requests at a guard; sessions that were revoked | 8,688; 4,176 |
-| receipts beside sessions; sessions that outlasted a reply | 932; 30 |
+| `together-sites` | 3 | steady | 4205 | 8 | 380,306 | 42 | pass |
+| `mixed` | 3 | auto | 4213 | 4 | 207,928 | 42 | pass |
+| `mixed` | 5 | steady | 4214 | 4 | 168,956 | 44 | pass |
+| `power-cut` | 3 | steady | 4216 | 4 | 101,008 | 6 | pass |
+| `site-chaos` | 3 | auto | 4215 | 4 | 82,020 | 140 | pass |
+| `staged-faults` | 3 | auto | 4211 | 4 | 62,143 | 24 | **Recover, Blocking**: servers refused until 7.1 s after a power cut, while two nodes replayed for 6 and 7 s (1), and checks waited for 4.5 s (4) |
+| `staged-faults` | 3 | steady | 4212 | 4 | 81,722 | 28 | **Blocking**: a check waited for 3.1 s (4) |
+| `staged-twice` | 3 | auto | 4061 | 4 | 139,570 | 8 | **Expiry, Recover**: a tie of under 1 ms (5). The node was ready in time after each of 8 kills, but at the end its trail did not come within 78 s, which fits (1). It shared its cores with seed 4301 |
 
 ## The runs on `1598ff51`
 
@@ -183,7 +204,7 @@ There were 67 runs, of which 49 passed, with 7,491,142 decisions, 224,145 acknow
 
 `burst`, `offboard` and `mass-expiry` ran on only one clock, for lack of time. A first attempt at 50 of these started no member, because `nft` was not installed.
 
-## With the first cause mended
+## The first runs with the stall mended
 
 This build is `1598ff51` with the mend of the leader's stall, and without LTO. It repeats the four failed seeds. In `staged-twice`, one node is killed again soon after it is back.
 
@@ -205,6 +226,7 @@ A script keeps sessions open and never confirms their end. It reboots 5 nodes an
 | --- | --- |
 | `1598ff51` | No verdict: the script misspelt a field of `strike-off`. |
 | `1598ff51`, on the cores of `together-crowd` | No removal was wrongly `verified`. One was needlessly `unverified` just after a strike-off, and receipts then counted up to 6 unheard servers of 4. That fits [the new names of stalled servers](../bugs/new_name_spoils_verdicts.md). |
+| `fa7d0aee` | All 28 verdicts were right. |
 
 ## What this does not show
 
