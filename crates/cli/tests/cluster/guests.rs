@@ -37,6 +37,18 @@ impl Server {
         Self::boot_in(Cluster::start(0).await, agent_flags, Vec::new())
     }
 
+    /// A guest that has only just started may answer under a shorter lease than it asks for.
+    async fn boot_with_long_lease(agent_flags: &str) -> Self {
+        let mut server = Self::boot(&format!("--lease 2s {agent_flags}")).await;
+        server.grant().await;
+        eventually("the guest has most of its lease left", async || {
+            let caches = server.cluster.client.status().await.unwrap().caches;
+            caches.iter().any(|cache| cache.lease_left_ms > 1_500)
+        })
+        .await;
+        server
+    }
+
     /// The guest also runs the commands that are `beside` its agent, each with a directory.
     fn boot_in(cluster: Cluster, agent_flags: &str, beside: Vec<(String, PathBuf)>) -> Self {
         let (mut commands, mut files): (Vec<_>, Vec<_>) = beside.into_iter().unzip();
@@ -134,13 +146,13 @@ async fn a_guest_with_default_settings_allows_nothing_that_was_revoked_meanwhile
 #[tokio::test]
 #[ignore = "needs QEMU: run `cargo xtask test guests`"]
 async fn nor_does_a_guest_with_most_of_a_long_lease_left() {
-    Server::boot("--lease 2s").await.allows_nothing_revoked("none").await;
+    Server::boot_with_long_lease("").await.allows_nothing_revoked("none").await;
 }
 
 /// This shows that QEMU does stop the guest's clock, and so that the other tests could fail.
 #[tokio::test]
 #[ignore = "needs QEMU: run `cargo xtask test guests`"]
 async fn a_guest_that_is_wrongly_declared_steady_answers_from_the_past() {
-    let mut server = Server::boot("--lease 2s --clock steady").await;
+    let mut server = Server::boot_with_long_lease("--clock steady").await;
     assert_eq!(server.answer_after_a_pause().await, Allow);
 }
