@@ -26,7 +26,7 @@ const BACKLOG_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// Each waiting request pins the index, so at most 8,192 may wait however small they are.
 const LEAST_BYTES: usize = 32 << 10;
 
-/// The thread keeps the node's raised priority for a request of up to this size. A reply waits for
+/// The thread takes the node's raised priority back for a request of up to this size. A reply waits for
 /// a receipt that has been begun, however long a full machine keeps the thread from its core.
 const SHORT_BYTES: usize = 2 << 20;
 
@@ -110,9 +110,11 @@ impl Receipts {
         let receipts = Arc::new(Self::new(queue));
         let weak = Arc::downgrade(&receipts);
         std::thread::Builder::new().name("receipts".into()).spawn(move || {
-            for slot in waiting {
+            loop {
+                let mut priority = Some(UsualPriority::take());
+                let Ok(slot) = waiting.recv() else { return };
                 let bytes = slot.job.lock().as_ref().map(|job| job.request.len());
-                let priority = bytes.filter(|&it| it > SHORT_BYTES).map(|_| UsualPriority::take());
+                priority.take_if(|_| bytes.is_none_or(|it| it <= SHORT_BYTES));
                 let bytes = footprint(slot.finish().as_ref());
                 // Every write takes the lock of the slots.
                 drop(priority);
