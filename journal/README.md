@@ -264,7 +264,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Release 0.2 on one machine](runs/release-0.2-one-machine.md) | each benchmark in turns with 0.1 |
 | [Figures of earlier builds](runs/earlier-figures.md) | what the performance page said before 0.2 |
 | [Where the time of a write goes](where-the-time-goes.md) | each phase of a write on 106 machines, beside the limit |
-| [An hour at 300 million facts](the-hour.md) | its first half, with nodes killed on the way |
+| [An hour at 300 million facts](the-hour.md) | 75 minutes at 5,000 changes a second, with nodes killed on the way |
 | [The last figures of 0.4 on one machine](runs/final-figures-0.4.md) | beside 0.3, the first version and OpenFGA, and a scenario that never ended |
 | [The tuned build against 0.3](runs/tuned-figures.md) | waits, checks without a clock and writes on 32 cores |
 | [The new loop, proofs and storage against 0.3](runs/new-loop-and-storage.md) | alternating runs on an idle machine, and a collapse that the benchmark caused |

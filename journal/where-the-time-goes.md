@@ -179,3 +179,57 @@ All the clusters of this round of questions took about 255 core-hours, of which 
 12. What do both builds wait when half of the sites are 80 ms away?
 13. What do an upgrade from 0.3, and the loss of the leader's site, cost with 10,000 servers?
 14. What is these machines' round trip under load? We have taken the idle 2 ms for the limit, and a rehearsal on 12 small machines showed 3.5 at the median and 18 at p99.
+
+## The finished release
+
+The 5 nodes and the load had machines of 8 cores, and each site had 3 of 6 cores. Two of those ran a relay, or all three where the site had witnesses. So the servers, the sites and the checks were at the target's size, and the facts (200,000) and the changes (500 a second) were not. Without a clock, 10 checks shared a proof.
+Build A is `15ac96d3`. Build B is the packaged binary of `fa7d0aee`, which adds [the changes against overload](bugs/private_caches_collapse.md), and after which only `inforce sync` changed. We began with A in the belief that it had them. These are all the runs, in order. **No answer was stale or wrong.**
+
+| | build | servers | clock | wait: p50/p99/longest | a check: p50/p99 | healthy checks refused | withheld over the whole run, %: usual; worst machine |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.3 | 10,000 | `steady` | 13,392/16,008/16,949 | p99 0.07 | 62% | 9; 44 |
+| 2 | A | 10,000 | `steady` | 149/227/248 | 0.001/0.013 | 0 | 11; 41 |
+| 3 | A | 10,000 | witnesses | 344/648/752 | 5.0/109 | 1 | 12; 52 |
+| 4 | 0.3 | 10,000 | `steady` | 7,828/12,656/13,016 | p99 0.07 | 66% | 12; 48 |
+| 5 | A | 10,000 | `steady` | 148/203/223 | 0.001/0.013 | 0 | 11; 44 |
+| 6 | A | 10,000 | default | 21,510/33,043/33,527 | 0.2/88 | **99%** | 10; 57 |
+| 7 | A | 1,200 | witnesses | 160/268/299 | 3.2/42 | 0 | 10; 44 |
+| 8 | B | 10,000 | witnesses | 444/**10,244**/10,538 | 4.5/143 | 341 | 16; 58 |
+| 9 | B | 10,000 | `steady` | 163/230/266 | 0.001/0.013 | 0 | 9; 42 |
+| 10 | B | 10,000 | default | **stopped after 110 s** | | | |
+| 11 | B | 10,000 | witnesses | 445/656/716 | 4.7/134 | 0 | 16; 55 |
+| 12 | 0.3 to B: nodes and relays; then agents | 10,000 | `steady` | 2,901/11,641/13,104; 165/11,437/11,957 | | **37%; 17%** | 13; 54 |
+| 13 | the same | 1,200 | `steady` | 86/203/320; 80/123/172 | p99 0.013 | 0 | 6; 48 |
+| 14 | B, the leader and one more node frozen for 5 s | 10,000 | `steady` | 155/802/989 | p99 0.013 | **3,721** of 37.5 million | 8; 50 |
+| 15 | B | 1,200 | witnesses | 148/257/276 | 2.4/44 | 0 | 7; 47 |
+| 16 | B | 1,200 | default | 152/227/291 | 20/59 | 0 | 7; 39 |
+| 17 | B, half of the sites 80 ms away | 10,000 | `steady` | 244/389/430 | 0.001/0.013 | 0 | 10; 46 |
+| 18 | the same | 1,200 | witnesses | 372/2,139/2,334 | 3.8/63 | 0 | 13; 40 |
+| 19 | 0.3, likewise | 10,000 | `steady` | 506/17,155/17,836 | p99 0.016 | 6% | 11; 49 |
+
+Runs 12 to 14 had no storm. In the upgrades the workers kept the SDK of 0.3, a node was restarted every 4 s, and then each site's relays in turn. With 10,000 witnessed servers, 93 to 99% of the due checks were made, and the slowest 1% were 8 to 16 s behind their schedule.
+We ran out of time for a third near run of 0.3, and for three pairs with distant sites.
+
+| | the limit | 5: 10,000, `steady` | 3: 10,000, witnesses | 7: 1,200, witnesses |
+| --- | --- | --- | --- | --- |
+| the wait, p50/p99 | 11/37 | 148/203 | 344/648 | 160/268 |
+| the first server has it | 9 | 22; 23 | 41; 213 | 37; 37 |
+| half of them | | 36; 38 | 56; 221 | 46; 46 |
+| nine in ten | | 49; 52 | 74; 241 | 56; 55 |
+| the last | | 138; 192 | 333; 659 | 118; 189 |
+| the reply | | 147; 207 | 344; 684 | 160; 281 |
+| by the receipts: queue, commit, servers, outside the node | 0, 5, 4, 2 | 3, 15, 121, 8 | 15, 24, 294, 8 | 13, 21, 109, 12 |
+| the tail was mostly: a stalled machine; a server that was late otherwise | | 71%; 29% | 55%; 45% | 53%; 17% |
+| a failed server; the reports | | 0%; 0% | 0%; 0% | 2%; 27% |
+| the usual servers' machine in the storm: programs, kernel, disk, idle, withheld, % | | 8, 18, 0, 52, 19 | 14, 30, 0, 37, 18 | 5, 18, 0, 56, 20 |
+| the machine that was most often last: how often; its cores withheld | | 24%; 73% | 29%; 50% | 29%; 68% |
+
+The limit has gained a round trip, which we had forgotten: a write that arrives at a follower must go to the leader and back. On one idle machine, a commit took two round trips and 1.9 ms at every distance from 0 to 30 ms, so it waits for nothing else.
+
+**What stands in the way.**
+
+1. **Machines that their hosts stall.** With `steady`, nine servers in ten have a write after 49 ms, and the last takes 90 more. It is most often on a machine that loses 70% of its cores. The servers that fail on purpose cause none of the tail.
+2. **The round trip is not 2 ms under load.** During run 9, a TCP handshake with a node took 3 to 18 ms at the median, and 12 to 485 at p99. So these machines cannot show a check of 2.5 ms at p99, and the commit's 15 ms is about two of their round trips.
+3. **Without a clock, every proof is a packet.** The kernel and the tunnels use twice what our programs do. Without witnesses the proofs all go to the nodes, and [10,000 servers stopped the fleet](bugs/large_clockless_fleet_collapses.md). The same run had passed on the kinder hosts above, as had those of 0.3.
+
+The machines took about 680 core-hours, with [the hour](the-hour.md#the-second-run).

@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 15 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 17 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 493 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
@@ -497,6 +497,8 @@ A promise about time or recovery was broken.
 | [A faulty server that is alone at its relay can cost a write two leases](lone_server_costs_two_leases.md) | mended |
 | [A server whose site's relays all froze turned to the nodes late](frozen_site_is_left_late.md) | mended |
 | [Overload fed itself, until healthy caches refused](overload_feeds_itself.md) | **open** |
+| [10,000 servers that trust no clock can stop the fleet](large_clockless_fleet_collapses.md) | **open** |
+| [When two nodes freeze under a large fleet, healthy servers refuse](two_frozen_nodes_cost_refusals.md) | **open** |
 | [9,600 private caches on one machine can collapse](private_caches_collapse.md) | **open** |
 | [After a short stall of the nodes, a large fleet never recovered](caches_stampede_the_nodes.md) | mended |
 | [The archive of an idle cluster reported gaps](idle_archive_reports_gaps.md) | mended |
