@@ -395,7 +395,8 @@ export class Admin {
   write(changes: readonly Change[], options?: WriteOptions): Promise<Receipt>;
   /**
    * Resolves once a commit of a database that `inforce sync` follows is in force everywhere. `lsn` is what
-   * `SELECT pg_current_wal_insert_lsn()` gave after it. Without one, this waits for all that has committed
+   * `SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time())`
+   * gave after it, on the same connection. Without one, this waits for all that the feed's server has committed
    * so far. `badRows` counts the source's rows that give no tuple although they should.
    */
   waitForCommit(source: string, lsn?: string): Promise<{ readonly lsn: string; readonly token: string; readonly badRows: number }>;

@@ -138,8 +138,10 @@ class Admin:
     def wait_for_commit(self, source: str, lsn: str | None = None) -> Commit:
         """Returns once a commit of a database that `inforce sync` follows is in force everywhere.
 
-        `lsn` is what `SELECT pg_current_wal_insert_lsn()` gave after the commit. Without it, this
-        waits for all that has committed so far. After a `WriteError` the commit stands: wait again.
+        `lsn` is what `SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM
+        pg_postmaster_start_time())` gave after the commit, on the same connection. Without it, this
+        waits for all that the feed's server has committed so far. After a conflict the commit may
+        have been lost. After another `WriteError` it stands: wait again.
         """
         wait = _Wait(source, lsn)
         return wait.commit(self._deliver(wait))
