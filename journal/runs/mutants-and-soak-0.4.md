@@ -69,3 +69,9 @@ That build had less optimization. Some runs had only a part of the named tests, 
 
 Such a death counts only if the same test, or the same seed, then passed with no mutant. For 6, that second run was a long random test, which we stopped once it had lasted twice as long without failing.
 Two mutants first died of a test that has nothing to do with them: `a_server_that_is_cut_off_is_counted_as_unheard_and_ends_its_holds` and `a_job_of_a_shell_that_has_a_trap_is_asked_to_end`. We took that for the crowded machine, and ran each again against the test that is meant for it, which failed too. Other deaths in cluster tests may be such accidents.
+
+## The last full run
+
+We stopped the full run at `6fb7d132` after 35 minutes, since the host had withheld 38 to 59% of the machine in each sample from its 25th minute on. Seven stages had failed.
+Five of `verify` proved nothing, since no check fell outside a stall: `absences`, `witnesses`, `restores-5`, `no-clock` and `upgrade`. In `witnesses` a server had also not gone back to them. `1598ff51` failed `absences` in the same way just then. One test each of `python` and `c-fixed` failed too.
+In a second, shorter run, `absences` and `upgrade` failed again, and `openapi` met a 503 for a lapsed lease. With the machine nearly to themselves, each of these passed, unchanged. `integration` was not completed at that commit, nor were `deploy-pages`, `java`, `openfga`, `scim`, `nginx`, `envoy` and `verify-large`.
