@@ -6,7 +6,7 @@ spec:
         - name: inforce
         # It starts after the agent, and stops between the application and the agent.
         - name: guard
-          image: inforce:0.4.0
+          image: inforce:0.5.0
           restartPolicy: Always
           args: [guard, --config=/etc/inforce/guard/guard.toml, "--listen=0.0.0.0:7490", "--metrics=0.0.0.0:7491"]
           ports:

@@ -35,7 +35,7 @@ spec:
       initContainers:
         # It starts before the application, and stops after it.
         - name: inforce
-          image: inforce:0.4.0
+          image: inforce:0.5.0
           restartPolicy: Always
           args: [agent, --config=/etc/inforce/settings/agent.toml]
           # Any check will do that its own contextual tuple allows.

@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>inforce</groupId>
   <artifactId>inforce</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <description>Permission checks that are current, or refuse</description>
 
   <properties>

@@ -23,18 +23,24 @@ pub enum Edition {
     Third,
     /// The rules of release 0.4.
     Fourth,
+    /// The rules of release 0.5.
+    Fifth,
 }
 
 impl Edition {
     /// The newest, by which a ledger judges until it is told otherwise.
-    pub const CURRENT: Self = Self::Fourth;
+    pub const CURRENT: Self = Self::Fifth;
 
     /// What the entries of this release name.
     pub const NAMED: Self = Self::Third;
 
     /// The edition of a cluster at `version`.
     pub fn at(version: Version) -> Self {
-        if version >= Version::FOURTH { Self::Fourth } else { Self::Third }
+        match version {
+            _ if version >= Version::FIFTH => Self::Fifth,
+            _ if version >= Version::FOURTH => Self::Fourth,
+            _ => Self::Third,
+        }
     }
 
     /// The edition that an encoded entry names.

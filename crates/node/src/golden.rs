@@ -10,7 +10,9 @@ use inforce_log::{Body, Committed, Stamp};
 use inforce_rights::{Credential, Refusal};
 use inforce_state::command::{Command, Edition};
 use inforce_state::provision::Answer;
-use inforce_state::snapshot::{Additions, FourthAdditions, Snapshot, ThirdAdditions};
+use inforce_state::snapshot::{
+    Additions, FifthAdditions, FourthAdditions, Snapshot, ThirdAdditions,
+};
 use inforce_state::{Consequences, State};
 use serde_json::{Value, json};
 
@@ -29,6 +31,7 @@ fn shapes() {
         .shape::<(Result<Outcome, Refusal>, Answer)>("the reply to an entry")
         .shape::<(Snapshot, Additions, ThirdAdditions)>("the end of a snapshot")
         .shape::<FourthAdditions>("what follows that from version 13 on")
+        .shape::<FifthAdditions>("what follows that from version 14 on")
         .shape::<inforce_protocol::node::OwnHistory>("a node's founding records")
         .check("node");
 }

@@ -18,12 +18,14 @@ impl Version {
     pub const THIRD: Self = Self(12);
     /// What release 0.4 speaks. It brings the fourth edition of the rules.
     pub const FOURTH: Self = Self(13);
+    /// What release 0.5 speaks. It brings the fifth edition of the rules.
+    pub const FIFTH: Self = Self(14);
 
     /// The oldest that this release speaks. Logs and snapshots of earlier ones are still read, but
     /// their members are turned away.
-    pub const OLDEST: Self = Self::THIRD;
+    pub const OLDEST: Self = Self::FOURTH;
     /// The newest that this release speaks.
-    pub const NEWEST: Self = Self::FOURTH;
+    pub const NEWEST: Self = Self::FIFTH;
 
     /// This version, and each earlier one that this release speaks.
     pub fn and_older(self) -> impl Iterator<Item = Self> {

@@ -77,13 +77,17 @@ pub struct ThirdAdditions {
     shortfalls: Shortfalls,
 }
 
-/// Follows the [`ThirdAdditions`] from [`Version::FOURTH`] on. Until then a node must be able to go back
-/// to release 0.3, which refuses a snapshot that goes on. So only the fourth edition may change these.
+/// Follows the [`ThirdAdditions`], except in a snapshot from before [`Version::FOURTH`].
 #[derive(Default, Serialize, Deserialize)]
 pub struct FourthAdditions {
     on_record: OnRecord,
     sources: Sources,
 }
+
+/// Follows the [`FourthAdditions`] from [`Version::FIFTH`] on. Until then a node must be able to go back
+/// to release 0.4, which refuses a snapshot that goes on. So only the fifth edition may change these.
+#[derive(Default, Serialize, Deserialize)]
+pub struct FifthAdditions {}
 
 impl State {
     /// Pins the state, cheaply. `trail` gives the audit trail at the same position.
@@ -145,19 +149,21 @@ impl State {
             on_record: self.on_record.clone(),
             sources: self.ledger.sources().clone(),
         };
+        let fifth = FifthAdditions {};
         debug_assert!(
-            self.version >= Version::FOURTH
-                || postcard::to_stdvec(&fourth) == postcard::to_stdvec(&FourthAdditions::default()),
-            "the third edition has changed what only the fourth saves"
+            self.version >= Version::FIFTH
+                || postcard::to_stdvec(&fifth) == postcard::to_stdvec(&FifthAdditions::default()),
+            "an older edition has changed what only the fifth saves"
         );
-        let fourth = (self.version >= Version::FOURTH).then_some(fourth);
+        let fifth = (self.version >= Version::FIFTH).then_some(fifth);
         let staged_amendments = self.staged_amendments();
         Box::new(move |mut out| {
             trail()?.write(&mut out)?;
             let third = ThirdAdditions { staged_amendments: staged_amendments(), ..third };
-            postcard::to_io(&(snapshot, additions, third), &mut out).map_err(io::Error::other)?;
-            if let Some(fourth) = fourth {
-                postcard::to_io(&fourth, &mut out).map_err(io::Error::other)?;
+            let parts = (snapshot, additions, third, fourth);
+            postcard::to_io(&parts, &mut out).map_err(io::Error::other)?;
+            if let Some(fifth) = fifth {
+                postcard::to_io(&fifth, &mut out).map_err(io::Error::other)?;
             }
             Ok(())
         })
@@ -204,6 +210,7 @@ impl State {
         let (additions, rest) = take_or_default::<Additions>(rest)?;
         let (third, rest) = take_or_default::<ThirdAdditions>(rest)?;
         let (fourth, rest) = take_or_default::<FourthAdditions>(rest)?;
+        let (FifthAdditions {}, rest) = take_or_default::<FifthAdditions>(rest)?;
         if !rest.is_empty() {
             return Err(io::Error::other(
                 "the snapshot goes on, so a newer release has written it",

@@ -1,5 +1,5 @@
 apiVersion: v2
 name: inforce
 description: Permissions that are in force on every server before the administrator is told so
-version: 0.4.0
+version: 0.5.0
 kubeVersion: ">=1.30.0-0"

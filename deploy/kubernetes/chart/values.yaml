@@ -1,5 +1,5 @@
 # The image, in your registry.
-image: inforce:0.4.0
+image: inforce:0.5.0
 
 # The text of the cluster's ca.pem. Give it with --set-file.
 authority: ""
