@@ -5,7 +5,7 @@
 set -eu
 package=$1
 shift
-tools=$PWD/target/tools
+tools=$(realpath -m target/tools)
 root=$tools/debian/$package
 debs=$tools/debian/$package.debs
 

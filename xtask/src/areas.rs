@@ -7,7 +7,7 @@
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 
 use crate::stage::Stage;
-use crate::stages::{INTEGRATION, STAGES};
+use crate::stages::{AREAS_TESTS, STAGES};
 
 pub(crate) struct Area {
     name: &'static str,
@@ -121,7 +121,7 @@ pub(crate) fn parser() -> impl TypedValueParser<Value = &'static Area> {
 impl Area {
     pub(crate) fn stages(&'static self) -> Vec<Stage> {
         let is_own = |stage: &&Stage| self.stages.split_whitespace().any(|it| it == stage.name);
-        let common = STAGES.iter().filter(|stage| stage.quick).chain([&INTEGRATION]);
+        let common = STAGES.iter().filter(|stage| stage.quick).chain([&AREAS_TESTS]);
         STAGES.iter().filter(is_own).copied().chain(common.map(|it| it.within(self))).collect()
     }
 

@@ -12,12 +12,25 @@ pub(crate) const DEBUG: &str = "target/debug";
 /// Goes before a line of tests in another language, and gives them the binary of [`BINARIES`].
 pub(crate) const WITH_BINARY: &str = "export INFORCE_BINARY=\"$PWD/target/bin/inforce\";";
 
-/// `inforce` and `inforce-lab` with the features that ship. They are copied to `target/bin`, since
-/// `cargo test` puts its own in their place. Built with them, the C library costs no second build
-/// of TLS and the runtime.
-pub(crate) const BINARIES: Stage = Stage::in_lane(DEBUG, "build binaries", || {
-    sh("cargo build --quiet -p inforce -p inforce-lab -p inforce-c --features inforce-c/admin
-        install -D -t target/bin target/debug/inforce target/debug/inforce-lab")
+/// Lets a build with a `--target-dir` of its own use what the others have compiled.
+pub(crate) const SHARED: &str = "CARGO_BUILD_BUILD_DIR=${CARGO_BUILD_BUILD_DIR:-$PWD/target}";
+
+/// With the whole workspace and an example chosen, programs share the tests' build of every crate.
+pub(crate) const AS_TESTS: &str = "--workspace --example burst";
+
+/// `inforce` with the features that ship. It is copied to `target/bin`, since `cargo test` puts its
+/// own in its place.
+pub(crate) const BINARIES: Stage = Stage::in_lane(DEBUG, "build inforce", || {
+    sh("cargo build --quiet -p inforce && install -D -t target/bin target/debug/inforce")
+})
+.cores(16);
+
+/// `inforce-lab`, in `target/bin`.
+pub(crate) const LAB: Stage = Stage::in_lane(DEBUG, "build inforce-lab", || {
+    sh(&format!(
+        "cargo build --quiet {AS_TESTS} --bin inforce-lab
+        install -D -t target/bin target/debug/inforce-lab"
+    ))
 })
 .cores(16);
 
@@ -39,7 +52,7 @@ pub(crate) const INTEGRATION: Selection = Selection {
     setup: || Ok(String::new()),
 };
 
-/// A stage that runs the programs in `target/bin`.
+/// A stage that runs `target/bin/inforce`.
 pub(crate) const fn with_binaries(name: &'static str, run: fn() -> Result<()>) -> Stage {
     Stage::timed(name, run).after(&[BINARIES])
 }

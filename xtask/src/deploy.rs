@@ -20,10 +20,9 @@ const KUBERNETES: Need = Need::Conda {
 };
 
 pub(crate) const CHART: Stage = with_binaries("deploy-chart", chart)
-    .needs(&[ROOT, OPENSSL, MICROMAMBA, IP, PYTEST, KUBERNETES])
-    .cores(2);
+    .needs(&[ROOT, OPENSSL, MICROMAMBA, IP, PYTEST, KUBERNETES]);
 
-pub(crate) const FILES: Stage = with_binaries("deploy", files).needs(&[PYTEST]).cores(1);
+pub(crate) const FILES: Stage = with_binaries("deploy", files).needs(&[PYTEST]).places(1);
 
 pub(crate) const ALERTS: Stage =
     Stage::tests("deploy-alerts", both_leases(ignored(&["monitoring::"]))).after(&[TESTS, RULES]);

@@ -4,7 +4,7 @@ use std::env::consts::ARCH;
 
 use anyhow::Result;
 
-use crate::builds::{TESTS, ignored};
+use crate::builds::{DEBUG, SHARED, TESTS, ignored};
 use crate::needs::{self, GO, IP, JAVA, NODE, Need, OPENSSL, ROOT};
 use crate::rust_tests::Selection;
 use crate::sdks::{self, MAVEN, RELEASE, SUITE};
@@ -15,8 +15,8 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 const DIST: &str = "target/dist";
 /// Where packages are put together.
 const WORK: &str = "target/packaging";
-/// With a directory of its own, its build waits for no other, and replaces nobody's binary.
-const BINARY: &str = "target/static/release/inforce";
+/// With a directory of its own, its build replaces nobody's binary.
+const BINARY: &str = "target/static/inforce";
 const DEBIAN: &str = "target/tools/machine.tar";
 
 const BILLS_NEED: Need = Need::All(&[
@@ -31,7 +31,7 @@ const CONTAINERS_NEED: &[Need] =
 pub(crate) const SDKS: Stage = Stage::timed("packages-sdks", test_sdks)
     .needs(&[SUITE])
     .after(&[PACKAGES, sdks::PYTHON, sdks::JAVA])
-    .cores(4);
+    .places(6);
 
 pub(crate) const SERVERS: Stage = Stage::timed("packages-servers", test_servers)
     .needs(CONTAINERS_NEED)
@@ -48,11 +48,14 @@ const PAGES_TEST: Selection = Selection {
 
 const EMPTY: Stage = Stage::untimed("remove old packages", empty);
 
+/// For the tests it is of the everyday profile, and so shares all crates but the last with `inforce`.
 const STATIC: Stage =
-    Stage::untimed("build static binary", static_binary).cores(6).needs(&[Need::Machine {
-        what: "Debian or Ubuntu, with libc6-dev and ca-certificates",
-        probe: "dpkg-query --status libc6-dev ca-certificates",
-    }]);
+    Stage::in_lane(DEBUG, "build static binary", || static_binary("dev", "debug")).cores(6).needs(
+        &[Need::Machine {
+            what: "Debian or Ubuntu, with libc6-dev and ca-certificates",
+            probe: "dpkg-query --status libc6-dev ca-certificates",
+        }],
+    );
 
 const SERVER: Stage = Stage::untimed("build server packages", server)
     .needs(&[BILLS_NEED, Need::Debian { package: "umoci", programs: &["usr/bin/umoci"] }])
@@ -83,7 +86,8 @@ pub(crate) fn run() -> Result<()> {
     let needs = PACKAGES.all_needs();
     needs::announce(&needs);
     needs::meet(&needs)?;
-    [empty, static_binary, server, libraries, finish].iter().try_for_each(|part| part())?;
+    static_binary("release", "release")?;
+    [empty, server, libraries, finish].iter().try_for_each(|part| part())?;
     sh(&format!("ls -sh1 {DIST}"))
 }
 
@@ -101,13 +105,15 @@ fn finish() -> Result<()> {
 }
 
 /// The object's name changes with its source, since cargo watches only the flags.
-fn static_binary() -> Result<()> {
-    sh(
+fn static_binary(profile: &str, directory: &str) -> Result<()> {
+    sh(&format!(
         "resolver=target/static/resolver-$(cksum <deploy/packages/resolver.c | cut -d' ' -f1).o
         mkdir -p target/static
         cc -O2 -fPIC -c -o $resolver deploy/packages/resolver.c
-        cargo rustc --release --locked --target-dir target/static --package inforce \
-            --bin inforce -- -C strip=symbols -C target-feature=+crt-static -C link-arg=$PWD/$resolver")
+        {SHARED} cargo rustc --quiet --profile {profile} --locked --target-dir target/static --package inforce \
+            --bin inforce -- -C strip=symbols -C target-feature=+crt-static -C link-arg=$PWD/$resolver
+        install target/static/{directory}/inforce {BINARY}"
+    ))
 }
 
 fn server() -> Result<()> {

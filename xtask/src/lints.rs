@@ -6,7 +6,7 @@ use crate::builds::DEBUG;
 use crate::jobs::LOGS;
 use crate::needs::Need;
 use crate::sdks::{BIN, SUITE};
-use crate::shell::sh;
+use crate::shell::{IDLY, sh};
 use crate::stage::Stage;
 use crate::stages::CONSOLE_TOOLS;
 use crate::tidy;
@@ -26,22 +26,28 @@ pub(crate) const FMT: Stage = Stage::untimed("fmt", || sh("cargo fmt --all --che
 
 pub(crate) const TIDY: Stage = Stage::untimed("tidy", tidy::run).quick();
 
-pub(crate) const CLIPPY: Stage = Stage::in_lane(DEBUG, "clippy", || {
-    sh("cargo clippy --quiet --workspace --all-targets -- --deny warnings")?;
+pub(crate) const CLIPPY: Stage = Stage::filler("clippy", || {
+    sh(&format!(
+        "{IDLY} cargo clippy --quiet --workspace --all-targets --keep-going -- --deny warnings"
+    ))?;
     // In the workspace every feature is on. A worker that uses none must build, and without CEL.
-    sh("cargo clippy --quiet --package inforce-worker -- --deny warnings")?;
+    sh(&format!("{IDLY} cargo clippy --quiet --package inforce-worker -- --deny warnings"))?;
     sh("test -z \"$(cargo tree --package inforce-worker --edges normal | grep inforce-condition)\"")
 })
 .needs(&[Need::Machine { what: "clippy", probe: "cargo clippy --version" }])
-.cores(3)
+.cores(8)
 .quick();
 
-pub(crate) const DOCS: Stage = Stage::in_lane(DEBUG, "docs", || {
-    sh("export RUSTDOCFLAGS='--deny warnings --allow rustdoc::private_intra_doc_links'
-        cargo doc --quiet --workspace --no-deps --document-private-items
-        cargo test --quiet --workspace --doc")
+pub(crate) const DOCS: Stage = Stage::filler("docs", || {
+    sh(&format!(
+        "{IDLY} export RUSTDOCFLAGS='--deny warnings --allow rustdoc::private_intra_doc_links'
+        cargo doc --quiet --workspace --no-deps --document-private-items --keep-going"
+    ))
 })
-.cores(3);
+.cores(8);
+
+pub(crate) const EXAMPLES: Stage =
+    Stage::in_lane(DEBUG, "docs-examples", || sh("cargo test --quiet --workspace --doc")).cores(3);
 
 pub(crate) const SHELL: Stage = Stage::untimed("lint-shell", || {
     sh(&format!("shellcheck .ci/run $({FILES} '*.sh' | grep -vxFf {OLD})"))

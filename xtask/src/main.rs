@@ -10,6 +10,7 @@ mod jobs;
 mod lints;
 mod mutants;
 mod needs;
+mod pack;
 mod releases;
 mod report;
 mod rust_tests;
@@ -35,7 +36,7 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Chore {
-    /// Check formatting, lints and house rules, and run every test
+    /// Check formatting, lints and house rules, and run the tests
     Test(test::Args),
     /// Run the random tests on new seeds
     Soak(soak::Args),

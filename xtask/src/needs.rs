@@ -101,7 +101,7 @@ impl Need {
             Self::All(_) => unreachable!("`each` spells lists out"),
         };
         jobs.find(&stage).or_else(|| {
-            let claim = Claim { kind: Kind::Build { lane }, cores: 1, after: vec![] };
+            let claim = Claim { kind: Kind::Build { lane }, weight: 1, after: vec![] };
             let work = Box::new(move || self.meet().map(|()| vec![]));
             Some(jobs.add(Job { name: Name { stage, test: None }, claim, work }))
         })
@@ -146,9 +146,10 @@ impl Need {
                 "HOME=$tools micromamba create --quiet --yes --root-prefix $tools/conda \
                  --prefix $PWD/{prefix} --override-channels --channel conda-forge {packages}"
             )),
-            Self::Crate(name) => {
-                sh(&format!("cargo install --quiet --locked --debug --root target/tools {name}"))
-            }
+            Self::Crate(name) => sh(&format!(
+                "unset CARGO_BUILD_BUILD_DIR
+                cargo install --quiet --locked --debug --root target/tools {name}"
+            )),
             Self::Announced(_) => Ok(()),
             Self::All(needs) => needs.iter().try_for_each(|need| need.meet()),
         }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::builds::{BINARIES, DEBUG};
+use crate::builds::{AS_TESTS, BINARIES, DEBUG, LAB, SHARED};
 use crate::needs::Need;
 use crate::shell::sh;
 use crate::soak;
@@ -11,12 +11,12 @@ use crate::stage::Stage;
 /// The commit of the last release.
 macro_rules! last_release {
     () => {
-        "b8d87f4a9c6c20984b58fe4cec27dd298a2265a8"
+        "99dc770c44930292b66c00a4078ce76c773b9b05"
     };
 }
 
 /// Has that release's `inforce` and `inforce-lab`, once they are built.
-pub(crate) const FOLDER: &str = concat!("target/releases/", last_release!());
+pub(crate) const FOLDER: &str = concat!("target/tools/releases/", last_release!());
 
 const HISTORY: Need = Need::Machine {
     what: "the last release's commit, which a shallow clone lacks: run `git fetch --unshallow`",
@@ -27,22 +27,19 @@ pub(crate) const LAST_RELEASE: Stage =
     Stage::in_lane(DEBUG, "build the last release", build).needs(&[HISTORY]).cores(6);
 
 pub(crate) const UPGRADE: Stage =
-    Stage::timed("verify-upgrade", upgrade).after(&[BINARIES, LAST_RELEASE]).cores(7);
+    Stage::timed("verify-upgrade", upgrade).after(&[BINARIES, LAB, LAST_RELEASE]).places(14);
 
-/// It asks for the same packages as [`BINARIES`], and in the same build directory, so that only the
-/// release's own crates are compiled. Their version number keeps them apart from today's.
-/// The C library is left out, since its file has no version in its name.
+/// It shares the tests' build directory, so that only the release's own crates are compiled. Their
+/// version number keeps them apart from today's.
 fn build() -> Result<()> {
     let commit = last_release!();
     sh(&format!(
         "test -x {FOLDER}/inforce-lab && exit
-        rm -rf {FOLDER} && mkdir -p {FOLDER}/source
-        git archive {commit} | tar -x -C {FOLDER}/source
-        CARGO_BUILD_BUILD_DIR=$PWD/target cargo build --quiet --locked \
-            --manifest-path {FOLDER}/source/Cargo.toml --target-dir {FOLDER}/source/target \
-            -p inforce -p inforce-lab -p inforce-c --features inforce-c/admin --bins
-        install -t {FOLDER} {FOLDER}/source/target/debug/inforce {FOLDER}/source/target/debug/inforce-lab
-        rm -r {FOLDER}/source"
+        source=$(mktemp -d) && trap 'rm -r $source' EXIT
+        git archive {commit} | tar -x -C $source
+        {SHARED} cargo build --quiet --locked --manifest-path $source/Cargo.toml \
+            --target-dir $source/target {AS_TESTS} --bin inforce --bin inforce-lab
+        install -D -t {FOLDER} $source/target/debug/inforce $source/target/debug/inforce-lab"
     ))
 }
 

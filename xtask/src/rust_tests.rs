@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use crate::areas::Area;
 use crate::jobs::{Job, LOGS, Name};
-use crate::schedule::{Claim, Kind};
+use crate::schedule::Claim;
 use crate::shell::{FIXED_LEASES, read, sh};
 use crate::{soak, weights};
 
@@ -59,6 +59,35 @@ pub(crate) fn build(name: &str, targets: &str) -> Result<()> {
     ))
 }
 
+/// Copies those of a `build`'s programs that have leases into `directory`, and lists only the copies
+/// from now on. Returns the list's path.
+pub(crate) fn gather(build: &str, directory: &str) -> Result<String> {
+    fs::create_dir_all(directory)?;
+    let mut list = String::new();
+    for mut message in messages(build)? {
+        let program = Program::deserialize(&message)?;
+        if program.has_leases() {
+            let name = program.executable.file_name().context("a program has a name")?;
+            let copy = std::path::absolute(directory)?.join(name);
+            fs::copy(&program.executable, &copy)?;
+            message["executable"] = copy.to_string_lossy().into();
+            list += &format!("{message}\n");
+        }
+    }
+    let path = format!("{LOGS}/{build}.json");
+    fs::write(&path, list)?;
+    Ok(path)
+}
+
+/// What cargo has said of each test program of a `build`.
+fn messages(build: &str) -> Result<Vec<serde_json::Value>> {
+    let list = fs::read_to_string(format!("{LOGS}/{build}.json"))?;
+    let mut messages: Vec<serde_json::Value> =
+        list.lines().map(serde_json::from_str).collect::<Result<_, _>>()?;
+    messages.retain(|message| message["profile"]["test"] == true);
+    Ok(messages)
+}
+
 impl Selection {
     /// With an `area`, only those slow tests that belong to it.
     pub(crate) fn jobs(&self, stage: &str, area: Option<&Area>) -> Result<Vec<Job>> {
@@ -80,13 +109,8 @@ impl Selection {
     }
 
     fn programs(&self) -> Result<Vec<Program>> {
-        let mut programs = Vec::new();
-        for line in fs::read_to_string(format!("{LOGS}/{}.json", self.build))?.lines() {
-            let message: serde_json::Value = serde_json::from_str(line)?;
-            if message["profile"]["test"] == true {
-                programs.push(Program::deserialize(message)?);
-            }
-        }
+        let mut programs: Vec<_> =
+            messages(self.build)?.iter().map(Program::deserialize).collect::<Result<_, _>>()?;
         programs.retain(self.programs);
         programs.sort_by_key(|it| (it.manifest_path.clone(), it.target.name.clone()));
         Ok(programs)
@@ -147,14 +171,14 @@ struct Test {
 
 impl Test {
     fn job(self, leases: Leases) -> Job {
-        let (rank, cores) = weights::of(&self.name);
+        let (kind, weight) = weights::of(&self.name);
         let (export, suffix) = match leases {
             Leases::Adaptive => ("", ""),
             Leases::Both => ("export INFORCE_TEST_LEASES=adaptive;", ""),
             Leases::Fixed => (FIXED_LEASES, " (fixed)"),
         };
         let name = Name { stage: self.stage.clone(), test: Some(format!("{}{suffix}", self.name)) };
-        let claim = Claim { kind: Kind::Test { rank }, cores, after: vec![] };
+        let claim = Claim { kind, weight, after: vec![] };
         let log = name.clone();
         let work = move || {
             sh(&format!("{export}{}", self.line))?;

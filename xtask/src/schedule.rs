@@ -3,13 +3,15 @@
 //! A cluster that is starved of CPU loses its leases, so a test never shares a core with a build.
 //! All cores begin with the builds. As builds end, the cores that the remaining ones cannot use
 //! pass to the tests, and go back only while no test runs. The tests share their cores as one
-//! pool, since most of them idle between short bursts. Each has a weight in cores, and starts once
-//! what it needs is built and the weights of the running tests leave room for it.
+//! pool, since most of them idle between short bursts. Each core of it has two places. A test
+//! starts once what it needs is built, and the running tests leave it as many places as it weighs.
+//! Tests that only compute take no places: they fill the time that the others leave unused.
 //!
 //! "The machine" is [this run's share](crate::share) of the cores, which can grow and shrink. A
 //! running test is never moved or squeezed. When the share shrinks, new tests keep to what will be
 //! left, and the other cores are given up once the last test that may use them has ended.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -20,25 +22,29 @@ const SMALLEST_POOL: usize = 6;
 /// Cores of the pool that no test's weight may claim.
 const SPARE: usize = 1;
 
+const PLACES_OF_A_CORE: usize = 2;
+
 /// One build at a time for every so many cores, which bounds their memory.
 const CORES_FOR_A_BUILD: usize = 2;
 
 /// What a job asks of the schedule.
 pub(crate) struct Claim {
     pub(crate) kind: Kind,
-    /// How many cores it keeps busy.
-    pub(crate) cores: usize,
+    /// How many places a test takes, or how many cores any other job keeps busy.
+    pub(crate) weight: usize,
     /// The jobs that must have passed first.
     pub(crate) after: Vec<usize>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Kind {
     /// Its result does not depend on time. Builds of one lane write to the same files, so they run
     /// one at a time, in the order in which they were added.
     Build { lane: &'static str },
     /// The lowest rank starts first.
     Test { rank: usize },
+    /// Its result does not depend on time either, and it which gives way to any other thread at once.
+    Filler,
 }
 
 #[derive(Debug, PartialEq)]
@@ -98,8 +104,8 @@ impl Schedule {
     /// Returns the job's number.
     pub(crate) fn add(&mut self, claim: Claim) -> usize {
         let job = self.claims.len();
-        assert!(claim.cores > 0 && claim.after.iter().all(|&earlier| earlier < job));
-        assert!(self.pool == 0 || claim.rank().is_some(), "a late build might find no core");
+        assert!(claim.weight > 0 && claim.after.iter().all(|&earlier| earlier < job));
+        assert!(self.pool == 0 || !claim.is_build(), "a late build might find no core");
         self.claims.push(claim);
         self.states.push(State::Waiting);
         self.reach.push(0);
@@ -118,7 +124,7 @@ impl Schedule {
     }
 
     pub(crate) fn running_builds(&self) -> impl Iterator<Item = usize> {
-        self.running().filter(|&job| self.claims[job].rank().is_none())
+        self.running().filter(|&job| self.claims[job].is_build())
     }
 
     pub(crate) fn cores_of_builds(&self) -> Range<usize> {
@@ -127,7 +133,8 @@ impl Schedule {
 
     /// What to do now, if anything can be done before another job ends.
     pub(crate) fn next(&mut self) -> Option<Step> {
-        let step = self.next_drop().or_else(|| self.next_build()).or_else(|| self.next_test())?;
+        let step = self.next_drop().or_else(|| self.next_build());
+        let step = step.or_else(|| self.next_test()).or_else(|| self.next_filler())?;
         match step {
             Step::Start { job, .. } => self.states[job] = State::Running,
             Step::Drop { job, .. } => self.states[job] = State::Failed,
@@ -145,7 +152,7 @@ impl Schedule {
     fn next_build(&self) -> Option<Step> {
         let leads_its_lane = |&job: &usize| {
             let is_ahead = |it: usize| it < job && self.claims[it].kind == self.claims[job].kind;
-            self.claims[job].rank().is_none() && !self.unfinished().any(is_ahead)
+            self.claims[job].is_build() && !self.unfinished().any(is_ahead)
         };
         let job = self.ready().find(leads_its_lane)?;
         let has_room = self.running_builds().count() < (self.machine / CORES_FOR_A_BUILD).max(1);
@@ -156,12 +163,12 @@ impl Schedule {
     /// pool full of such tests would leave over. So none that passes it can delay it.
     fn next_test(&mut self) -> Option<Step> {
         let turn = |job: usize| Some((self.claims[job].rank()?, job));
-        let weight = |(_, job): (usize, usize)| self.claims[job].cores;
+        let weight = |(_, job): (usize, usize)| self.claims[job].weight;
         let running = || self.running().filter_map(turn);
         let first = self.ready().filter_map(turn).min()?;
         let taken: usize = running().map(weight).sum();
         let pool = self.share.saturating_sub(self.claimed_by_builds());
-        let room = if pool >= SMALLEST_POOL { pool - SPARE } else { 0 };
+        let room = if pool >= SMALLEST_POOL { PLACES_OF_A_CORE * (pool - SPARE) } else { 0 };
         let has_the_machine = taken == 0 && pool == self.share;
         let (_, job) = if taken + weight(first) <= room || has_the_machine {
             first
@@ -171,18 +178,33 @@ impl Schedule {
             let free = left_over.saturating_sub(lighter).min(room.saturating_sub(taken));
             self.ready().filter_map(turn).filter(|&it| weight(it) <= free).min()?
         };
+        Some(self.start_in_pool(job, pool))
+    }
+
+    /// The heaviest first. Together they have no more threads than the pool has cores.
+    fn next_filler(&mut self) -> Option<Step> {
+        let is_filler = |&job: &usize| self.claims[job].kind == Kind::Filler;
+        let weight = |job: usize| self.claims[job].weight;
+        let job = self.ready().filter(is_filler).min_by_key(|&job| Reverse(weight(job)))?;
+        let taken: usize = self.running().filter(is_filler).map(weight).sum();
+        let pool = self.share.saturating_sub(self.claimed_by_builds());
+        let has_room = pool >= SMALLEST_POOL && taken + weight(job) <= pool;
+        (has_room || (taken == 0 && pool == self.share)).then(|| self.start_in_pool(job, pool))
+    }
+
+    fn start_in_pool(&mut self, job: usize, pool: usize) -> Step {
         self.pool = self.pool.max(pool);
         self.reach[job] = pool;
-        Some(Step::Start { job, cores: 0..pool })
+        Step::Start { job, cores: 0..pool }
     }
 
     /// The most cores that the builds can still keep busy at once. It never rises.
     fn claimed_by_builds(&self) -> usize {
         let mut lanes = BTreeMap::new();
-        for Claim { kind, cores, .. } in self.unfinished().map(|job| &self.claims[job]) {
+        for Claim { kind, weight, .. } in self.unfinished().map(|job| &self.claims[job]) {
             if let Kind::Build { lane } = kind {
                 let most = lanes.entry(lane).or_default();
-                *most = usize::max(*most, *cores);
+                *most = usize::max(*most, *weight);
             }
         }
         lanes.into_values().sum()
@@ -203,11 +225,15 @@ impl Schedule {
 }
 
 impl Claim {
-    /// `None` for a build.
+    fn is_build(&self) -> bool {
+        matches!(self.kind, Kind::Build { .. })
+    }
+
+    /// `None` for a job that takes no places.
     fn rank(&self) -> Option<usize> {
         match self.kind {
             Kind::Test { rank } => Some(rank),
-            Kind::Build { .. } => None,
+            Kind::Build { .. } | Kind::Filler => None,
         }
     }
 }
@@ -217,11 +243,11 @@ mod tests {
     use super::*;
 
     fn build(lane: &'static str, cores: usize) -> Claim {
-        Claim { kind: Kind::Build { lane }, cores, after: vec![] }
+        Claim { kind: Kind::Build { lane }, weight: cores, after: vec![] }
     }
 
     fn test(rank: usize, cores: usize, after: &[usize]) -> Claim {
-        Claim { kind: Kind::Test { rank }, cores, after: after.to_vec() }
+        Claim { kind: Kind::Test { rank }, weight: PLACES_OF_A_CORE * cores, after: after.to_vec() }
     }
 
     fn schedule(machine: usize, claims: impl IntoIterator<Item = Claim>) -> Schedule {
@@ -313,6 +339,16 @@ mod tests {
         assert_eq!((it.resize(24), it.cores_of_builds()), (24, 12..24));
         assert_eq!(after(&mut it, &[2]), [start(3, 0..20)]);
         assert_eq!(it.cores_of_builds(), 20..24);
+    }
+
+    #[test]
+    fn fillers_wait_for_the_builds_and_for_each_other_but_take_no_places() {
+        let filler = |weight| Claim { kind: Kind::Filler, weight, after: vec![] };
+        let claims = [build("a", 4), filler(4), filler(8), filler(4), test(0, 7, &[])];
+        let mut it = schedule(8, claims);
+        assert_eq!(after(&mut it, &[]), [start(0, 0..8)]);
+        assert_eq!(after(&mut it, &[0]), [start(4, 0..8), start(2, 0..8)]);
+        assert_eq!(after(&mut it, &[2]), [start(1, 0..8), start(3, 0..8)]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 
 use anyhow::Result;
 
-use crate::builds::{BINARIES, DEBUG, WITH_BINARY};
+use crate::builds::{AS_TESTS, BINARIES, DEBUG, WITH_BINARY};
 use crate::lints::FILES;
 use crate::needs::{self, CURL, Need, OPENSSL};
 use crate::shell::sh;
@@ -48,12 +48,10 @@ const GO: Stage = library("build go", || build_go().and_then(|()| lint_go())).ne
 
 pub(crate) const JAVA: Stage = library("build java", build_java).needs(&[needs::JAVA, MAVEN]);
 
-/// With the whole workspace chosen, the example shares the tests' build of its dependencies.
 const C: Stage = Stage::in_lane(DEBUG, "build c", || {
-    link_c("debug")?;
-    sh("cargo build --quiet --workspace --example burst")
-})
-.after(&[BINARIES]);
+    sh(&format!("cargo build --quiet {AS_TESTS} --lib --features inforce-c/admin"))?;
+    link_c("debug")
+});
 
 /// The Python example and the console, side by side in a browser.
 pub(crate) const LIVE_VIEW: Stage = Stage::timed("live-view", || {
@@ -75,11 +73,11 @@ pub(crate) const fn python(name: &'static str, run: fn() -> Result<()>) -> Stage
 }
 
 pub(crate) const fn node(name: &'static str, run: fn() -> Result<()>) -> Stage {
-    suite(name, run).after(&[BINARIES, NODE]).cores(1)
+    suite(name, run).after(&[BINARIES, NODE]).places(1)
 }
 
 pub(crate) const fn go(name: &'static str, run: fn() -> Result<()>) -> Stage {
-    suite(name, run).after(&[BINARIES, GO]).cores(1)
+    suite(name, run).after(&[BINARIES, GO]).places(1)
 }
 
 pub(crate) const fn java(name: &'static str, run: fn() -> Result<()>) -> Stage {
@@ -87,7 +85,7 @@ pub(crate) const fn java(name: &'static str, run: fn() -> Result<()>) -> Stage {
 }
 
 pub(crate) const fn c(name: &'static str, run: fn() -> Result<()>) -> Stage {
-    suite(name, run).after(&[BINARIES, C]).cores(1)
+    suite(name, run).after(&[BINARIES, C]).places(1)
 }
 
 fn lint_python() -> Result<()> {

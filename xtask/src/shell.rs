@@ -17,11 +17,19 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use crate::cores;
 
 /// Finds what [`crate::needs`] has fetched, and keeps the package managers out of the home directory.
-const ENVIRONMENT: &str = r#"tools=$PWD/target/tools
+/// `target/tools` may be a link to a cache, which outlasts this checkout.
+const ENVIRONMENT: &str = r#"tools=$(realpath -m target/tools)
 export PATH="$tools/bin:$PATH:/usr/sbin:/sbin" PIP_CACHE_DIR="$tools/pip" npm_config_cache="$tools/npm"
 export GOBIN="$tools/bin" GOMODCACHE="$tools/go" GOFLAGS="${GOFLAGS-} -modcacherw" GOTOOLCHAIN=local
 export MAVEN_OPTS="${MAVEN_OPTS-} -Dmaven.repo.local=$tools/maven"
 "#;
+
+/// In a stage, a release build has no LTO, which would take most of CI's time and test none of our code.
+const CHEAP_RELEASE: [(&str, &str); 3] = [
+    ("CARGO_PROFILE_RELEASE_LTO", "off"),
+    ("CARGO_PROFILE_RELEASE_OPT_LEVEL", "2"),
+    ("CARGO_PROFILE_RELEASE_CODEGEN_UNITS", "16"),
+];
 
 /// The unit of the times in `/proc`.
 const TICK: Duration = Duration::from_millis(10);
@@ -67,7 +75,7 @@ pub(crate) fn sh(line: &str) -> Result<()> {
     let status = LOG.with_borrow_mut(|log| match log {
         Some((log, meter)) => {
             writeln!(log, "$ {line}")?;
-            shell.stdout(log.try_clone()?).stderr(log.try_clone()?);
+            shell.envs(CHEAP_RELEASE).stdout(log.try_clone()?).stderr(log.try_clone()?);
             meter.watch(shell.spawn().context("cannot start a shell")?)
         }
         None => {
@@ -81,6 +89,9 @@ pub(crate) fn sh(line: &str) -> Result<()> {
 
 /// Goes before a line of tests, and gives their clusters fixed leases in place of the default.
 pub(crate) const FIXED_LEASES: &str = "export INFORCE_TEST_LEASES=fixed;";
+
+/// Goes before a line, which then runs only on cores that nothing else wants.
+pub(crate) const IDLY: &str = "chrt --idle --pid 0 $$;";
 
 /// What a line of shell prints.
 pub(crate) fn read(line: &str) -> Result<String> {

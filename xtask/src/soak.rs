@@ -75,7 +75,7 @@ const SIMULATION: Stage = Stage::timed("simulation", || {
     sh(&format!("target/debug/inforce-sim --first {first} --seeds 30000 --threads 8"))
 })
 .after(&[TESTS])
-.cores(8);
+.places(16);
 
 /// The oracle and the property tests. No name tells those from others, so this is every test that
 /// starts no servers.

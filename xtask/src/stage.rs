@@ -15,9 +15,10 @@ use crate::weights;
 pub(crate) struct Stage {
     pub(crate) name: &'static str,
     pub(crate) quick: bool,
+    pub(crate) wide: bool,
     needs: &'static [Need],
     after: &'static [Stage],
-    cores: usize,
+    weight: usize,
     rank: usize,
     work: Work,
     area: Option<&'static Area>,
@@ -27,6 +28,7 @@ pub(crate) struct Stage {
 enum Work {
     Build { lane: &'static str, run: fn() -> Result<()> },
     Timed(fn() -> Result<()>),
+    Filler(fn() -> Result<()>),
     Tests(Selection),
 }
 
@@ -45,9 +47,15 @@ impl Stage {
         Self::new(name, Work::Build { lane, run })
     }
 
+    /// Untimed work that nothing waits for, and that writes little. It is done among the tests, as a
+    /// [filler](Kind::Filler), so each of its lines must begin with [`crate::shell::IDLY`].
+    pub(crate) const fn filler(name: &'static str, run: fn() -> Result<()>) -> Self {
+        Self::new(name, Work::Filler(run))
+    }
+
     /// Tests of real processes. They must compile nothing, since they share cores with others.
     pub(crate) const fn timed(name: &'static str, run: fn() -> Result<()>) -> Self {
-        Self::new(name, Work::Timed(run)).cores(2)
+        Self::new(name, Work::Timed(run)).places(2)
     }
 
     /// Rust tests, each a job of its own with [its own weight](crate::weights).
@@ -56,12 +64,37 @@ impl Stage {
     }
 
     const fn new(name: &'static str, work: Work) -> Self {
-        Self { name, quick: false, needs: &[], after: &[], cores: 1, rank: 0, work, area: None }
+        Self {
+            name,
+            quick: false,
+            wide: false,
+            needs: &[],
+            after: &[],
+            weight: 1,
+            rank: 0,
+            work,
+            area: None,
+        }
     }
 
     /// Makes it part of `--quick`.
     pub(crate) const fn quick(self) -> Self {
         Self { quick: true, ..self }
+    }
+
+    /// Moves it from CI to `--wide`, since it needs 32 cores to end in time.
+    pub(crate) const fn wide(self) -> Self {
+        Self { wide: true, ..self }
+    }
+
+    /// Takes its builds and downloads as done.
+    pub(crate) const fn built(self) -> Self {
+        Self { needs: &[], after: &[], ..self }
+    }
+
+    /// What it waits for, and no test.
+    pub(crate) fn builds(&self) -> Self {
+        Self { work: Work::Build { lane: self.name, run: || Ok(()) }, weight: 1, ..*self }
     }
 
     pub(crate) const fn needs(self, needs: &'static [Need]) -> Self {
@@ -73,15 +106,20 @@ impl Stage {
         Self { after, ..self }
     }
 
-    /// How many cores it keeps busy.
+    /// How many cores a build or a filler keeps busy.
     pub(crate) const fn cores(self, cores: usize) -> Self {
-        Self { cores, ..self }
+        Self { weight: cores, ..self }
+    }
+
+    /// How many [places](crate::schedule) tests take.
+    pub(crate) const fn places(self, places: usize) -> Self {
+        Self { weight: places, ..self }
     }
 
     /// For one that is held to deadlines which busy neighbours would break, even on other cores. It
     /// gets most of the machine, once only quick tests are left.
     pub(crate) const fn in_quiet(self) -> Self {
-        Self { cores: 20, rank: weights::UNLISTED - 1, ..self }
+        Self { weight: 40, rank: weights::UNLISTED - 1, ..self }
     }
 
     /// Leaves out its Rust tests of other areas.
@@ -109,7 +147,7 @@ impl Stage {
     }
 
     fn add(&self, jobs: &mut Jobs, is_input: bool) -> usize {
-        let Self { name, work, cores, rank, area, .. } = *self;
+        let Self { name, work, weight, rank, area, .. } = *self;
         if let Some(job) = jobs.find(name) {
             return job;
         }
@@ -118,12 +156,13 @@ impl Stage {
         let kind = match work {
             Work::Build { lane, .. } => Kind::Build { lane },
             Work::Timed(_) => Kind::Test { rank },
+            Work::Filler(_) => Kind::Filler,
             Work::Tests(_) => Kind::Build { lane: name },
         };
         let work = move || {
             match work {
                 Work::Tests(selection) => return selection.jobs(name, area),
-                Work::Build { run, .. } | Work::Timed(run) => run()?,
+                Work::Build { run, .. } | Work::Timed(run) | Work::Filler(run) => run()?,
             }
             if is_input {
                 // Or gigabytes would be written back in the way of the first clusters' syncs.
@@ -132,6 +171,6 @@ impl Stage {
             Ok(vec![])
         };
         let name = Name { stage: name.into(), test: None };
-        jobs.add(Job { name, claim: Claim { kind, cores, after }, work: Box::new(work) })
+        jobs.add(Job { name, claim: Claim { kind, weight, after }, work: Box::new(work) })
     }
 }

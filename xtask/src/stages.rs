@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 
-use crate::builds::{self, BINARIES, UNIT_TESTS, WITH_BINARY, tests, with_binaries};
+use crate::builds::{self, BINARIES, LAB, UNIT_TESTS, WITH_BINARY, tests};
 use crate::needs::{CURL, NODE, Need, OPENSSL};
-use crate::rust_tests::Selection;
+use crate::rust_tests::{Leases, Program, Selection};
 use crate::shell::{FIXED_LEASES, sh};
 use crate::stage::Stage;
 use crate::{dependencies, deploy, dist, lints, releases, sdks, soak, standards};
@@ -14,38 +14,38 @@ use crate::{dependencies, deploy, dist, lints, releases, sdks, soak, standards};
 pub(crate) const STAGES: &[Stage] = &[
     // 390 s are enough for every kind of fault, and 35 s for both kinds of absence. A fixed lease is
     // held to its length, and an adaptive one to what was granted.
-    verifying("verify-long", || verify(1, "--duration 390s")).cores(6),
-    verifying("verify-fixed", || verify(2, "--lease 500ms --duration 390s")).cores(6),
-    verifying("verify-adaptive", || verify(3, "--duration 220s")).cores(6),
-    verifying("verify-private", || verify(4, "--duration 160s --nodes 5 --layout private")),
-    verifying("verify-private-fixed", || verify(5, "--lease 500ms --duration 160s --nodes 5 --layout private")),
+    verifying("verify-long", || verify(1, "--duration 390s")).wide(),
+    verifying("verify-fixed", || verify(2, "--lease 500ms --duration 390s")).wide(),
+    verifying("verify-adaptive", || verify(3, "--duration 220s")).wide(),
+    verifying("verify-private", || verify(4, "--duration 160s --nodes 5 --layout private")).wide(),
+    verifying("verify-private-fixed", || verify(5, "--lease 500ms --duration 160s --nodes 5 --layout private")).wide(),
     verifying("verify-sites", || verify(10, "--duration 220s --sites 2 --distances 20ms,85ms --servers 6")),
-    verifying("verify-sites-fixed", || verify(11, "--lease 500ms --duration 160s --sites 1 --nodes 5 --layout private")),
-    verifying("verify-large", || verify(12, "--duration 65s --large 50000 --only server")).in_quiet(),
+    verifying("verify-sites-fixed", || verify(11, "--lease 500ms --duration 160s --sites 1 --nodes 5 --layout private")).wide(),
+    verifying("verify-large", || verify(12, "--duration 65s --large 50000 --only server")).in_quiet().wide(),
     verifying("verify-scopes", || verify(14, "--duration 40s --scopes --sites 1 --servers 6")),
     verifying("verify-holds", || verify(14, "--holds --duration 40s --sites 1 --only freeze")),
     verifying("verify-absences", || verify(6, "--duration 35s --absences --nodes 5")),
-    verifying("verify-restores", || verify(7, "--restores --duration 190s")).cores(4),
-    verifying("verify-restores-5", || verify(8, "--restores --duration 190s --nodes 5 --clock none")),
+    verifying("verify-restores", || verify(7, "--restores --duration 190s")).places(7),
+    verifying("verify-restores-5", || verify(8, "--restores --duration 190s --nodes 5 --clock none")).wide(),
     verifying("verify-no-clock", || verify(9, "--clock none --duration 220s")),
     verifying("verify-sites-no-clock", || verify(15, "--clock none --duration 45s --sites 1 --distances 85ms --only 'all relays'")),
-    verifying("verify-witnesses", || verify(16, "--clock none --duration 60s --sites 1 --distances 85ms --separate-hosts --holds --checks 2000")).cores(6),
+    verifying("verify-witnesses", || verify(16, "--clock none --duration 60s --sites 1 --distances 85ms --separate-hosts --holds --checks 2000")),
     CONSOLE,
     // Packaging rewrites files that the SDKs' tests use, so it must come before their builds.
     dist::SERVERS,
     dist::SDKS,
     dist::PAGES,
     sdks::python("python", || sdks::conform_python("")),
-    sdks::python("python-fixed", || sdks::conform_python(FIXED_LEASES)),
+    sdks::python("python-fixed", || sdks::conform_python(FIXED_LEASES)).wide(),
     sdks::LIVE_VIEW,
     sdks::java("java", || sdks::conform("java", "")),
-    sdks::java("java-fixed", || sdks::conform("java", FIXED_LEASES)),
+    sdks::java("java-fixed", || sdks::conform("java", FIXED_LEASES)).wide(),
     sdks::node("node", || sdks::conform("nodejs", "")),
-    sdks::node("node-fixed", || sdks::conform("nodejs", FIXED_LEASES)),
+    sdks::node("node-fixed", || sdks::conform("nodejs", FIXED_LEASES)).wide(),
     sdks::go("go", || sdks::conform("golang", "")),
-    sdks::go("go-fixed", || sdks::conform("golang", FIXED_LEASES)),
+    sdks::go("go-fixed", || sdks::conform("golang", FIXED_LEASES)).wide(),
     sdks::c("c", || sdks::conform("c99", "")),
-    sdks::c("c-fixed", || sdks::conform("c99", FIXED_LEASES)),
+    sdks::c("c-fixed", || sdks::conform("c99", FIXED_LEASES)).wide(),
     deploy::CHART,
     deploy::FILES,
     deploy::ALERTS,
@@ -57,6 +57,7 @@ pub(crate) const STAGES: &[Stage] = &[
     standards::ENVOY,
     tests("guests", GUESTS).needs(GUESTS_NEED),
     INTEGRATION,
+    tests("integration-fixed", FIXED).needs(CLUSTERS_NEED).wide(),
     Stage::tests("unit", UNIT).after(&[UNIT_TESTS]).quick(),
     // Its build comes after those that more tests wait for.
     releases::UPGRADE,
@@ -66,6 +67,7 @@ pub(crate) const STAGES: &[Stage] = &[
     lints::TIDY,
     lints::CLIPPY,
     lints::DOCS,
+    lints::EXAMPLES,
     lints::PYTHON,
     lints::JAVASCRIPT,
     lints::SHELL,
@@ -76,7 +78,13 @@ pub(crate) const STAGES: &[Stage] = &[
 
 const UNIT: Selection = Selection { build: "unit", programs: |_| true, ..builds::INTEGRATION };
 
-pub(crate) const INTEGRATION: Stage =
+const INTEGRATION: Stage = tests("integration", builds::INTEGRATION).needs(CLUSTERS_NEED);
+
+const FIXED: Selection =
+    Selection { programs: Program::has_leases, leases: Leases::Fixed, ..builds::INTEGRATION };
+
+/// An area has few enough tests to run them with both kinds of lease.
+pub(crate) const AREAS_TESTS: Stage =
     tests("integration", builds::both_leases(builds::INTEGRATION)).needs(CLUSTERS_NEED);
 
 /// If the machine has the kernel installed, apt fetches only the package that names it.
@@ -118,9 +126,9 @@ const CONSOLE: Stage = Stage::timed("console", || {
 .needs(&[CHROMIUM])
 .after(&[BINARIES, CONSOLE_TOOLS]);
 
-/// A run is held to 250 ms, so it weighs about twice the cores that it uses on average.
+/// A run is held to 250 ms, so it gets 5 cores for the 2 that it uses on average. Two do not fit on 8.
 const fn verifying(name: &'static str, run: fn() -> Result<()>) -> Stage {
-    with_binaries(name, run).cores(7)
+    Stage::timed(name, run).after(&[BINARIES, LAB]).places(10)
 }
 
 fn verify(seed: u64, flags: &str) -> Result<()> {

@@ -3,11 +3,11 @@
 use anyhow::{Context, Result, ensure};
 
 use crate::areas::{self, Area};
-use crate::builds::BINARIES;
+use crate::builds::{BINARIES, TESTS};
 use crate::jobs::Jobs;
 use crate::stage::Stage;
 use crate::stages::STAGES;
-use crate::{needs, report};
+use crate::{needs, pack, report};
 
 #[derive(clap::Args)]
 #[command(after_help = format!("Stages: {}", names(STAGES).join(", ")))]
@@ -18,6 +18,18 @@ pub(crate) struct Args {
     /// Run the lints, the unit tests, and the tests of one area of the product
     #[arg(long, conflicts_with_all = ["quick", "stages"], value_parser = areas::parser())]
     area: Option<&'static Area>,
+    /// Run the stages that CI leaves out, since they need 32 cores to end in time
+    #[arg(long, conflicts_with_all = ["quick", "area", "stages"])]
+    wide: bool,
+    /// Only fetch and build
+    #[arg(long)]
+    no_run: bool,
+    /// Only build the stages of `--wide`, and pack them for another machine
+    #[arg(long, requires = "wide")]
+    pack: bool,
+    /// Build and fetch nothing, since such a pack has been unpacked here
+    #[arg(long, conflicts_with_all = ["pack", "no_run"])]
+    built: bool,
     /// Only say what would be fetched
     #[arg(long)]
     dry_run: bool,
@@ -31,10 +43,20 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         None => choose(STAGES, &args.stages)?,
     };
     chosen.retain(|stage| stage.quick || !args.quick);
+    if args.area.is_none() && args.stages.is_empty() {
+        chosen.retain(|stage| stage.wide == args.wide);
+    }
     ensure!(!chosen.is_empty(), "none of these stages is quick");
+    if args.built {
+        chosen = chosen.into_iter().map(Stage::built).collect();
+    }
     announce(&chosen);
     if args.dry_run {
         return Ok(());
+    }
+    if args.no_run || args.pack {
+        run_stages(&Vec::from_iter(chosen.iter().map(Stage::builds)))?;
+        return if args.pack { pack::run() } else { Ok(()) };
     }
     run_stages(&chosen).context("run a failed stage alone with `cargo xtask test STAGE`")
 }
@@ -61,9 +83,12 @@ pub(crate) fn announce(stages: &[Stage]) {
 
 pub(crate) fn run_stages(stages: &[Stage]) -> Result<()> {
     let mut jobs = Jobs::new()?;
-    // First in its lane, or it would replace the `inforce` that Rust tests are running.
-    if stages.iter().any(|stage| stage.waits_for(&BINARIES)) {
-        BINARIES.add_as_input(&mut jobs);
+    // The first would otherwise replace the `inforce` that Rust tests are running. The second has enough
+    // crates to keep every core busy, and leaves the later builds little to do.
+    for build in [BINARIES, TESTS] {
+        if stages.iter().any(|stage| stage.waits_for(&build)) {
+            build.add_as_input(&mut jobs);
+        }
     }
     stages.iter().for_each(|stage| stage.add_to(&mut jobs));
     report::print(&jobs.run(), &names(stages))
