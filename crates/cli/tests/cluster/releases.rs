@@ -39,6 +39,12 @@ async fn the_disks_backup_and_archive_of_0_3_0_give_the_answers_that_it_gave() {
     answers_as_before("0.3.0").await;
 }
 
+/// They hold sources and a server on record too, and the snapshots are in layers.
+#[tokio::test]
+async fn the_disks_backup_and_archive_of_0_4_0_give_the_answers_that_it_gave() {
+    answers_as_before("0.4.0").await;
+}
+
 /// Its disks come back as that release left them, with no founding record.
 #[tokio::test]
 async fn a_restore_replaces_a_history_of_0_1_0_whose_nodes_then_retire() {
@@ -178,6 +184,20 @@ async fn assert_recorded_answers(cluster: &Cluster) {
             [("cafe-1.jsonl", "export --store cafe-1"), ("cafe-2.jsonl", "export --store cafe-2")]
         {
             assert_eq!(sorted_lines(&export(command).await), sorted_lines(&recorded(file)));
+        }
+    }
+    // Release 0.4 was the first to have these.
+    if let Ok(sources) = fs::read(cluster.dir().join("answers/sources.json")) {
+        let mut old: Value = serde_json::from_slice(&sources).unwrap();
+        for source in old["sources"].as_array_mut().unwrap() {
+            // It is how long the answering node had run.
+            source.as_object_mut().unwrap().remove("lag_ms");
+        }
+        assert_kept(&old, &reply(cluster.http(0, Method::GET, "/v1/sources")).await.1);
+        for day in [1, 2] {
+            let exported = cluster.inforce(&format!("export --store rota-{day}")).run().await;
+            let expected = recorded(["rota-1.jsonl", "rota-2.jsonl"][day - 1]);
+            assert_eq!(sorted_lines(&exported.succeeded()), sorted_lines(&expected));
         }
     }
     for line in recorded("replies.txt").lines() {

@@ -157,8 +157,26 @@ servers() {
     inforce admin ceiling "300$1"
 }
 
+# A source owns a relation, and another is dropped. The server goes on record for a session.
+sources() {
+    inforce store create rota-$1
+    inforce model write rota-$1 "$here/model.json"
+    send() { api POST /v1/changes "{\"id\": \"$1\", \"changes\": [$2]}" | field '["position"]'; }
+    for relation in treats blocked; do
+        local source="\"source\": \"$relation-$1\"" store="\"store\": \"rota-$1\""
+        local tuple="$store, \"user\": \"user:rae-$1\", \"relation\": \"$relation\", \"object\": \"patient:1\""
+        claim=$(send "claim-$relation-$1" \
+            "{\"op\": \"claim_source\", $source, $store, \"relations\": [\"patient#$relation\"], \"mapping\": \"m\"}")
+        send "advance-$relation-$1" \
+            "{\"op\": \"advance_source\", $source, \"claim\": $claim, \"lsn\": \"0/10\"}, {\"op\": \"write_tuple\", $tuple}"
+    done
+    remove source drop blocked-$1
+    inforce hold ana-$1 read chart/$1 --cache "$(field '["servers"][0]["cache"]' <cluster/cluster.json)" -- true
+}
+
 changes() {
-    for kind in grants administration provisioning tuples models large_requests reversals teams servers; do $kind $1; done
+    local kinds=(grants administration provisioning tuples models large_requests reversals teams servers sources)
+    for kind in "${kinds[@]}"; do $kind $1; done
 }
 
 # Hal has so many tuples that the sweep needs several entries, and the backup must come before the last.
@@ -200,8 +218,9 @@ changes 2
 # Until the trail says when its last entry was in force, and the archive has that too.
 sleep 3
 api GET /v1/export >answers/grants.csv
-for store in {store,cafe}-{1,2}; do inforce export --store $store >answers/$store.jsonl; done
+for store in {store,cafe,rota}-{1,2}; do inforce export --store $store >answers/$store.jsonl; done
 api GET /v1/status >answers/status.json
+api GET /v1/sources >answers/sources.json
 # Hal's entries in the trail are long, and the hashes of the later ones stand for them.
 audit=(/v1/audit?oldest_first=true\&{limit=30,after=$position})
 for path in "${audit[@]}" /v1/{stores,administrators,break-glass{,?reviewed=true}} /scim/v2/{Users,Groups}; do
