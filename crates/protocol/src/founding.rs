@@ -63,6 +63,14 @@ impl SignedRecord {
     }
 }
 
+/// Whether the two lists differ at most in who has signed their records.
+pub(crate) fn say_the_same(these: &[SignedRecord], those: &[SignedRecord]) -> bool {
+    let is_same = |(a, b): (&SignedRecord, &SignedRecord)| {
+        a.record == b.record && a.signature.is_empty() == b.signature.is_empty()
+    };
+    these.len() == those.len() && these.iter().zip(those).all(is_same)
+}
+
 /// The founding records that a member has seen.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Foundings {
@@ -92,6 +100,11 @@ impl Foundings {
     /// Whether `signed` says nothing new.
     pub fn has(&self, signed: &SignedRecord) -> bool {
         self.records.iter().any(|it| it.outdates(signed))
+    }
+
+    /// Whether the two differ at most in who has signed their records.
+    pub(crate) fn says_the_same(&self, other: &Self) -> bool {
+        self.left_behind == other.left_behind && say_the_same(&self.records, &other.records)
     }
 
     /// H1: whether a cache that holds these records may answer from `history`.

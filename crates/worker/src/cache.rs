@@ -1,5 +1,6 @@
 //! A worker's handle on its server's cache, which outlives any one agent.
 
+mod looks;
 mod plans;
 mod proofs;
 mod refused;
@@ -9,9 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use inforce_index::{Began, Question, ReadError, Reader, Reason, is_abandoned};
+use inforce_index::{Began, Question, ReadError, Reader, Reason, boottime, is_abandoned};
 use inforce_protocol::{GRACE_PERIOD, Position, Token};
 
+use self::looks::LastLook;
 use crate::call::{Call, Checks};
 use crate::decisions::Decisions;
 use crate::demand::{Answered, Decision, Demand, Via, Wait};
@@ -37,6 +39,7 @@ pub struct Cache {
 struct Source {
     reader: Reader,
     floor: Arc<Floor>,
+    last_look: LastLook,
 }
 
 impl Cache {
@@ -270,20 +273,27 @@ impl Cache {
         if refusal == Refusal::Unconfirmed {
             return Err(refusal);
         }
-        // C6: a private region is closed before another is posted. Looking costs several times as much as a
-        // check, which thousands of refusing workers would take from the caches that they wait for.
-        let is_current = self.path.is_none()
-            && matches!(refusal, Refusal::Lapsed(Reason::NoMajority | Reason::CatchingUp));
-        let has_moved = !is_current && self.follow(source)?;
+        // C6: a private region is closed before another is posted.
+        if self.path.is_none()
+            && matches!(refusal, Refusal::Lapsed(Reason::NoMajority | Reason::CatchingUp))
+        {
+            return Err(refusal);
+        }
+        let now = boottime();
+        let was_dead = source.as_ref().and_then(|it| it.last_look.recall(refusal, now));
+        let has_moved = was_dead.is_none() && self.follow(source)?;
         let successor = has_moved.then(|| self.source.load());
         let source = successor.as_deref().unwrap_or(source);
         let outcome = if has_moved { ask(source) } else { Err(refusal) };
+        // A dead agent could not say why its lease would lapse.
+        let may_be_dead = matches!(outcome, Err(Refusal::Lapsed(it)) if it != Reason::Closed);
+        let is_dead = was_dead.unwrap_or_else(|| may_be_dead && self.has_died(source));
+        if let Some(source) = source.as_ref().filter(|_| was_dead.is_none() && !has_moved) {
+            source.last_look.note(refusal, is_dead, now);
+        }
         match outcome {
             Err(Refusal::Behind { position, .. }) if self.overrule(source, position) => ask(source),
-            // A dead agent could not say why its lease would lapse.
-            Err(Refusal::Lapsed(reason)) if reason != Reason::Closed && self.has_died(source) => {
-                Err(Refusal::AgentDead)
-            }
+            _ if is_dead => Err(Refusal::AgentDead),
             outcome => outcome,
         }
     }
@@ -320,7 +330,8 @@ impl Cache {
         if let Some(old) = old.filter(is_lost) {
             self.floors.forget(&old.floor);
         }
-        Arc::new(Source { floor: self.floors.of(reader.origin()), reader })
+        let floor = self.floors.of(reader.origin());
+        Arc::new(Source { reader, floor, last_look: LastLook::default() })
     }
 
     /// Switches to the region that has replaced `old`, if any, and returns whether one has.
@@ -354,7 +365,7 @@ impl Source {
         at_least: Option<Token>,
         began: &mut Began,
     ) -> Result<Reply, Refusal> {
-        let Self { reader, floor } = source.as_deref().ok_or(Refusal::NoCache)?;
+        let Self { reader, floor, .. } = source.as_deref().ok_or(Refusal::NoCache)?;
         let level = floor.level();
         // "No such store" from before a token would be as stale as a denial.
         let (position, unanswerable) = unless_refused(call.read(reader, began))?;
@@ -363,7 +374,7 @@ impl Source {
 
     /// Whether the region has a lease by the machine's own clock, and is not behind the handle.
     fn status(source: &Option<Arc<Self>>) -> Result<Reply, Refusal> {
-        let Self { reader, floor } = source.as_deref().ok_or(Refusal::NoCache)?;
+        let Self { reader, floor, .. } = source.as_deref().ok_or(Refusal::NoCache)?;
         let level = floor.level();
         let (position, _) = unless_refused(reader.leased_position())?;
         floor.admit(position, level, None).map(Reply::from)

@@ -19,11 +19,16 @@ pub type Board = Arc<dyn Fn(&str) -> io::Result<()> + Send + Sync>;
 /// is missing or out of date, its [`Seal`] has workers believe no neighbour.
 pub(crate) fn beside(region: &Path) -> Board {
     let path = notice::path_beside(&std::path::absolute(region).unwrap_or(region.to_owned()));
-    let seal = Mutex::new(None);
+    let sealed = Mutex::new(None::<(String, Seal)>);
     Arc::new(move |notice| {
         let is_posted = fs::read(&path).is_ok_and(|posted| posted == notice.as_bytes());
+        let mut sealed = sealed.lock().unwrap_or_else(PoisonError::into_inner);
+        // A seal locks directories that all agents of a machine share, so it is not renewed for nothing.
+        if is_posted && sealed.as_ref().is_some_and(|(text, _)| text == notice) {
+            return Ok(());
+        }
         let posted = if is_posted { Ok(()) } else { replace(&path, notice) };
-        seal.lock().unwrap_or_else(PoisonError::into_inner).replace(Seal::on(&path, notice));
+        *sealed = Some((notice.to_owned(), Seal::on(&path, notice)));
         // An empty file takes no room, and outlasts the agent.
         posted.inspect_err(|_| drop(File::create(&path)))
     })
@@ -42,6 +47,26 @@ mod tests {
     use inforce_protocol::{FoundingRecord, Foundings, Origin, SignedRecord};
 
     use super::*;
+
+    /// A new seal opens the directory again, while the last still has its descriptor.
+    #[test]
+    fn a_notice_is_sealed_again_only_if_it_has_changed_or_was_missing() {
+        let directory = tempfile::tempdir().unwrap();
+        let region = directory.path().canonicalize().unwrap().join("cache");
+        let descriptors = || {
+            let all = fs::read_dir("/proc/self/fd").unwrap().map(|it| it.unwrap().path());
+            Vec::from_iter(all.filter(|it| fs::read_link(it).ok().as_deref() == region.parent()))
+        };
+        let board = beside(&region);
+        let is_sealed_again = |notice| {
+            let before = descriptors();
+            board(notice).unwrap();
+            before != descriptors()
+        };
+        assert_eq!(["a", "a", "b", "b"].map(is_sealed_again), [true, false, true, false]);
+        fs::remove_file(notice::path_beside(&region)).unwrap();
+        assert_eq!(["b", "b"].map(is_sealed_again), [true, false]);
+    }
 
     /// A file in the place of its directory stops even root from posting.
     #[test]

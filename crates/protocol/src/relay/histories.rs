@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::founding::say_the_same;
 use crate::{FoundingRecord, Foundings, Head, NodeName, Origin, RecordRequest, SignedRecord};
 
 /// The records of caches that are kept only to be passed on.
@@ -34,6 +35,15 @@ impl Histories {
 
     pub(super) fn followed(&self) -> Option<Origin> {
         self.followed
+    }
+
+    /// Whether the two differ at most in who has signed their records.
+    pub(super) fn says_the_same(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|it| it.own_node.as_deref().unwrap_or_default());
+        self.followed == other.followed
+            && self.heeded.says_the_same(&other.heeded)
+            && self.believed.says_the_same(&other.believed)
+            && say_the_same(own, others)
     }
 
     /// A node has `shown` these. If the relay's own node has gone over to another history, the relay is

@@ -42,6 +42,8 @@ pub struct Table {
     trusts_clock: bool,
     /// As of the last sync.
     news: News,
+    /// A certificate has been revoked since the caches were shown a node's fresh signature.
+    doubts_signatures: bool,
     /// The head's log, or an empty one.
     history: LogPrefix,
     arrivals: Timeline,
@@ -70,6 +72,7 @@ impl Table {
             index,
             trusts_clock: false,
             news: News::default(),
+            doubts_signatures: false,
             history: LogPrefix::default(),
             arrivals: Timeline::default(),
             lookout: Lookout::default(),
@@ -246,7 +249,11 @@ impl Table {
             self.start_over(news.epoch);
         }
         let last = std::mem::replace(&mut self.news, news.clone());
-        if !Arc::ptr_eq(&last.histories, &news.histories) {
+        // Each node that reconnects brings its own signature, which is of no use to a cache that has one.
+        if !Arc::ptr_eq(&last.histories, &news.histories)
+            && (!last.histories.says_the_same(&news.histories)
+                || std::mem::take(&mut self.doubts_signatures))
+        {
             self.turns.disturb_all(|link| link.shown_for = None);
         }
         if last.readiness.differs_much(news.readiness) {
@@ -257,7 +264,11 @@ impl Table {
             // T4: the roster may have changed anywhere between the two heads.
             self.caches.book.limit_all(self.history.position());
             if revoked(&last).unwrap_or_default() != revoked(news).unwrap_or_default() {
-                self.turns.disturb_all(|link| link.knows_revoked = false);
+                self.doubts_signatures = true;
+                self.turns.disturb_all(|link| {
+                    link.knows_revoked = false;
+                    link.shown_for = None;
+                });
             }
         }
         if let Some(head) =

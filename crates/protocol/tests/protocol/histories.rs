@@ -4,7 +4,8 @@ use inforce_protocol::cache::{Reload, Replica, Settings};
 use inforce_protocol::node::OwnHistory;
 use inforce_protocol::relay::Effect;
 use inforce_protocol::{
-    ASKS_WITHIN, FoundingRecord, MAX_CACHE_LEASE, Origin, Readiness, SignedRecord,
+    ASKS_WITHIN, CertificateId, FoundingRecord, FromRelay, MAX_CACHE_LEASE, Origin, Readiness,
+    SignedRecord,
 };
 
 use crate::races::behind_one_relay;
@@ -146,4 +147,25 @@ fn nodes_that_serve_no_cache_back_no_lease_and_learn_what_the_caches_know() {
     assert_eq!((seen.servers, seen.highest, seen.term), (2, position, 1));
     world.run(ms(2_000));
     assert_eq!(world.nodes[0].grantor.seen().answering, seen.answering);
+}
+
+/// Each node signs for itself, and shows its records whenever a relay reconnects.
+#[test]
+fn caches_are_shown_another_nodes_signature_only_around_a_revocation() {
+    let (mut world, relay) = behind_one_relay(3, true, Settings::default());
+    let showings = |world: &mut World, signer: &'static str| {
+        let shown = SignedRecord { signature: signer.into(), ..record(OURS.0, &[]) };
+        world.hold(|_, _, it| matches!(it, Message::FromRelay(FromRelay::Records(_))));
+        world.tell_relay(relay, |upstream, _| upstream.records(node(1), vec![shown]));
+        world.run(ms(200));
+        let count = world.held.iter().filter(|it| it.0 == At::Relay(relay)).count();
+        world.release();
+        world.run(ms(200));
+        count
+    };
+    assert_eq!(showings(&mut world, "a second node's"), 0);
+    world.describe(|membership| membership.revoked = [CertificateId([1; 16])].into());
+    world.run(ms(200));
+    assert_eq!(showings(&mut world, "a third node's"), 1);
+    assert_eq!(showings(&mut world, "a second node's"), 0);
 }

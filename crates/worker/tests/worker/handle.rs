@@ -1,5 +1,6 @@
 //! A worker's handle while its agent starts, stops, restarts and changes origin.
 
+use std::mem::MaybeUninit;
 use std::time::{Duration, Instant};
 
 use inforce_index::Writer;
@@ -7,6 +8,7 @@ use inforce_protocol::{Incarnation, Moment, Origin};
 use inforce_worker::{
     BadName, Cache, CheckError, Demand, OpenError, Position, Question, Reason, Refusal, Token, Wait,
 };
+use rustix::fs::inotify;
 
 use crate::{FOREVER, agent, set_grant, temp_path};
 
@@ -192,4 +194,32 @@ fn checks_allocate_nothing() {
         assert!(ask(&cache).is_err());
     });
     assert_eq!(counted.count_total, 0);
+}
+
+/// Each look opens the region's file, to see whether its agent is dead.
+#[test]
+fn a_flood_of_refusals_seldom_looks_for_another_agent_and_still_finds_one_at_once() {
+    let (path, _directory) = temp_path();
+    let first = agent(&path, 1, 5, true);
+    let cache = Cache::open(&path).with_grace(Duration::ZERO);
+    first.gate().explain(Reason::NoMajority);
+    first.gate().set_deadline(Moment::ZERO);
+    let watch = inotify::init(inotify::CreateFlags::NONBLOCK).unwrap();
+    // The kernel would merge equal events that follow each other.
+    let events = inotify::WatchFlags::OPEN | inotify::WatchFlags::CLOSE;
+    inotify::add_watch(&watch, &path, events).unwrap();
+
+    let began = Instant::now();
+    for _ in 0..2_000 {
+        assert_eq!(ask(&cache), Err(Refusal::Lapsed(Reason::NoMajority).into()));
+    }
+    let allowed = began.elapsed().as_millis() as usize / 19 + 1;
+    let mut buffer = [MaybeUninit::uninit(); 4096];
+    let mut reader = inotify::Reader::new(&watch, &mut buffer);
+    let looks = std::iter::from_fn(|| reader.next().ok().map(drop)).count() / 2;
+    assert!((1..=allowed).contains(&looks), "{looks} looks, where {allowed} are allowed");
+
+    let _second = agent(&path, 1, 6, false);
+    first.gate().close();
+    assert_eq!(ask(&cache), Ok((false, 6)));
 }
