@@ -1,10 +1,11 @@
 """Every client sends a write again by the same rules, which journal/retry-budgets.md lists."""
 
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import eventually, revoke
+from cluster import ROOT, eventually, revoke
 from drivers import DRIVERS, RUST, driving
 from stand_ins import FOREVER, StandIn, down, serving
 
@@ -83,6 +84,21 @@ def test_a_burst_waits_in_the_client_for_a_place_in_its_window(client):
     with serving(node) as urls:
         assert client.burst(urls, "token", "ana", 1500).in_force == 1500
     assert node.most_in_flight <= WINDOW
+
+
+def test_nodejs_does_not_count_its_own_delay_in_sending_a_write_against_the_node():
+    program = """
+    const { Admin, change } = require(process.argv[1]);
+    new Admin([process.argv[2]], "token").write([change.revoke("ana", "read", "ward/4")]);
+    // After the attempt has begun, and before it has a connection.
+    process.nextTick(async () => {
+      for (let turn = 0; turn < 20; turn++) await null;
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 2500);
+    });
+    """
+    with serving(node := StandIn(write_seconds=1)) as urls:
+        subprocess.run(["node", "--eval", program, ROOT / "sdks/node", *urls], check=True)
+    assert node.writes == 1
 
 
 def test_retries_stay_within_the_budget_and_all_succeed_once_the_overload_is_over(client):

@@ -137,7 +137,8 @@ impl Connection {
     async fn call(&self, head: Builder, body: Bytes) -> Result<(StatusCode, Vec<u8>)> {
         let head = head.body(())?;
         let (reply, mut upload) = self.requests.clone().ready().await?.send_request(head, false)?;
-        upload.send_data(body, true)?;
+        // A node that needs no body may have answered already. Any other failure shows in the reply.
+        upload.send_data(body, true).ok();
         let (head, mut download) = reply.await?.into_parts();
         let mut body = Vec::new();
         while let Some(chunk) = download.data().await.transpose()? {
