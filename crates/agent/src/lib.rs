@@ -23,7 +23,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use inforce_cache::{CacheError, Layout, MachineClock, RunningCache};
-pub use inforce_cache::{Progress, Site, has_seen_old_sdk};
+pub use inforce_cache::{Progress, Site};
 use inforce_http::{Endpoint, ListenError, Listener, Secret, TlsFiles};
 use inforce_link::Dialer;
 use inforce_protocol::{ClockSetting, LeaseLength, NodeAddress};

@@ -74,10 +74,6 @@ pub struct Status {
     /// so lacks its fixes. Those that have no link to this node are listed as "a server of RELAY".
     #[serde(default)]
     pub older_servers: Vec<String>,
-    /// The servers on which an SDK of release 0.3 has opened the cache since the agent started. A node
-    /// that has just started learns of them within 2 minutes.
-    #[serde(default)]
-    pub older_sdks: Vec<CacheName>,
     /// The API tokens that need replacing, soonest first. Without `operate`, only your own.
     pub token_warnings: Vec<TokenWarning>,
     /// The identity providers that are turned away, and so deactivate nobody. Needs `operate`.

@@ -14,7 +14,6 @@ mod inbox;
 mod lapses;
 mod links;
 mod load;
-mod old_sdks;
 mod passes;
 mod records;
 mod region_dir;
@@ -39,7 +38,6 @@ pub mod parts {
 
 pub use config::{Config, Layout, Site};
 pub use inforce_index::machine::MachineClock;
-pub use old_sdks::has_seen_old_sdk;
 pub use passes::Reach;
 pub use records::board::Board;
 pub use running::{CacheError, Progress, RunningCache};

@@ -19,7 +19,6 @@ use crate::handover::Handover;
 use crate::holds::{Clerk, Desk};
 use crate::lapses::Lapses;
 use crate::load::Download;
-use crate::old_sdks::Lookout;
 use crate::region_dir::RegionDir;
 use crate::rounds::read_host;
 use crate::state::State;
@@ -64,7 +63,6 @@ impl Supervisor {
         }
         handover.records.post_on(self.board.clone());
         let _clerk = self.config.layout.path().map(|_| self.start_clerk(checkpoints.directory()));
-        let lookout = self.config.layout.path().and_then(|path| self.look_for_old_sdks(path));
         let mut lapses = Lapses::new(boottime());
         let mut pause = FIRST_PAUSE_FOR_ROOM;
         loop {
@@ -72,9 +70,6 @@ impl Supervisor {
             if let Some(dir) = &mut dir {
                 self.stop.run_until_cancelled(dir.ensure()).await;
                 handover.records.post();
-            }
-            if let Some(Err(error)) = lookout.as_ref().map(|(it, _)| it.watch()) {
-                tracing::warn!(%error, "cannot watch for SDKs of release 0.3");
             }
             let began = Instant::now();
             let ended = self.run_incarnation(&mut checkpoints, &mut handover, &mut lapses).await;
@@ -128,16 +123,6 @@ impl Supervisor {
             directory: directory.map(Path::to_owned),
         };
         AbortOnDropHandle::new(tokio::spawn(clerk.run()))
-    }
-
-    fn look_for_old_sdks(&self, region: &Path) -> Option<(Arc<Lookout>, AbortOnDropHandle<()>)> {
-        let failed = |error: &_| tracing::warn!(%error, "cannot watch for SDKs of release 0.3");
-        let lookout = Arc::new(Lookout::of(region).inspect_err(failed).ok()?);
-        let shared = Arc::clone(&lookout);
-        let dialer = self.config.dialer.clone();
-        let progress = self.progress.subscribe();
-        let task = tokio::spawn(async move { shared.run(&dialer, progress).await });
-        Some((lookout, AbortOnDropHandle::new(task)))
     }
 
     /// Loads the state and serves it, until told to stop or until it must be loaded again.

@@ -74,7 +74,6 @@ impl RelayServer {
         let mut uplink = Uplink::open(self.granting.clone(), relay, member.site());
         let mut notices = uplink.notices();
         let mut replies = Vec::new();
-        let version = link.version();
         let mut idle = tokio::time::interval(IDLE_TIMEOUT);
         let mut has_spoken = true;
         loop {
@@ -88,7 +87,7 @@ impl RelayServer {
                         incarnations.admit(Instant::now(), &member, new)?;
                     }
                     late.inspect(|late| uplink.hear_of_late(late));
-                    uplink.hear(message, |reply| replies.push(Frame::encode(&reply.for_link(version))));
+                    uplink.hear(message, |reply| replies.push(Frame::encode(&reply.for_link())));
                     has_spoken = true;
                     let count = frame.size().div_ceil(MESSAGE_BYTES) as u64;
                     let wait = allowance.book_messages(Instant::now(), count);

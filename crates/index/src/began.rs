@@ -31,9 +31,6 @@ const SHARED_FOR: Duration = Duration::from_secs(1);
 /// A check that has waited this long has taken much of that time from its request.
 const LONG_WAIT: Duration = Duration::from_millis(100);
 
-/// An agent of release 0.3 publishes no warrant. A deadline that is further off than this is a lease's.
-const OLD_AGENTS_MARGIN: Duration = Duration::from_millis(100);
-
 /// In a binding's words, this marks the round of a check that the host's clock does not cover.
 const NEEDS_PROOF: u64 = 1 << 63;
 
@@ -88,13 +85,7 @@ impl Proof {
 /// Q7: where no clock is trusted the deadline may outlast the lease (K5), and a write that was
 /// acknowledged in between is in neither the state nor an earlier proof. The warrant has the true end.
 fn has_lease(reader: &Reader, at: Moment) -> bool {
-    match warrant::read(&reader.region) {
-        Some(warrant) => warrant.is_running(at),
-        None => {
-            let deadline = reader.region.header().and_then(Header::deadline);
-            deadline.is_ok_and(|it| it > boottime() + OLD_AGENTS_MARGIN)
-        }
-    }
+    warrant::read(&reader.region).is_some_and(|warrant| warrant.is_running(at))
 }
 
 /// Q7: the proofs that were good when a long wait began are good for [`SHARED_FOR`] after it. Otherwise a

@@ -15,7 +15,6 @@ mod lifted;
 mod listen;
 mod machine;
 mod node;
-mod old_sdks;
 mod on_record;
 mod pauses;
 mod peers;

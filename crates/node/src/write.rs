@@ -156,7 +156,6 @@ pub(crate) struct Writer {
     pub(crate) outbox: Outbox,
     pub(crate) dry_runs: DryRuns,
     pub(crate) rations: Rations,
-    pub(crate) old_sdks: crate::old_sdks::OldSdks,
     /// Whether the [founding wait](founding_wait) is over, or is known to be needless.
     pub(crate) has_waited: AtomicBool,
     /// See [`returning`].

@@ -24,7 +24,7 @@ pub(crate) enum Edit {
     /// Takes the selected items out of a list.
     Drop(Selector),
     /// Replaces these parts in the items that match, or with none takes those out. Only a selector
-    /// says what a new item would be like, so this one adds none. It needs cluster version 13.
+    /// says what a new item would be like, so this one adds none.
     Matching(Filter, Option<Object>),
 }
 

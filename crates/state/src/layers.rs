@@ -23,7 +23,7 @@ use std::thread;
 use inforce_audit::Trail;
 use inforce_ledger::{Journal, Ledger, Regions};
 use inforce_log::{Extras, Occasion, Saving};
-use inforce_protocol::{Position, Version};
+use inforce_protocol::Position;
 use inforce_scim::Directory;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -89,10 +89,6 @@ impl Layers {
     ) -> Saving {
         let earlier = std::mem::take(self);
         let keys = state.attachments();
-        // Until the version rises, a node must be able to go back to release 0.3 (V1).
-        if state.version < Version::FOURTH {
-            return Saving { attachments: keys, state: state.snapshot(trail) };
-        }
         let journal = state.ledger.turn_journal().filter(|_| !is_anew);
         let position = state.ledger.position();
         let ledger = state.ledger.snapshot();

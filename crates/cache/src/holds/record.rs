@@ -12,8 +12,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use inforce_link::{Dialer, LinkError, Purpose};
 use inforce_protocol::{
-    AgentId, HoldsStatement, NodeAddress, Origin, Position, RecordRequest, Recorded, RelayId,
-    Stint, Version,
+    AgentId, HoldsStatement, NodeAddress, Origin, Position, RecordRequest, Recorded, RelayId, Stint,
 };
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
@@ -221,9 +220,6 @@ impl Clerk {
 
     async fn ask(&self, node: &NodeAddress, it: HoldsStatement) -> Result<Recorded, LinkError> {
         let mut link = dial(&self.dialer, &node.clone().into(), Purpose::Records, 0).await?;
-        if link.version() < Version::FOURTH {
-            return Ok(Recorded::NotKept);
-        }
         self.desk.record().until_due(it.stint).await;
         link.send(&RecordRequest::Holds(it)).await?;
         link.receive().await

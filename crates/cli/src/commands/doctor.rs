@@ -20,7 +20,6 @@ use serde::Serialize;
 pub(super) use self::pauses::QUICKER_CLOCK;
 pub(super) use self::proofs::NEARER_PROOF;
 use super::cert::Summary;
-use super::status::OLDER_SDK;
 use crate::connection::Connection;
 use crate::output::{Output, count, table, word};
 
@@ -113,9 +112,6 @@ pub(crate) async fn run(mut args: Args, output: Output) -> Result<()> {
         findings.extend(join_all(args.relays.iter().map(dial)).await);
     }
     findings.extend(args.cache.iter().map(|path| Finding::new("cache", cache(path))));
-    if args.cache.as_deref().is_some_and(inforce_agent::has_seen_old_sdk) {
-        findings.push(Finding::new("SDKs", Ok((Grade::Warning, OLDER_SDK.to_owned()))));
-    }
     if args.connection.is_given() {
         findings.push(Finding::new("cluster", cluster(&args.connection).await));
     }
@@ -223,11 +219,6 @@ async fn cluster(connection: &Connection) -> Verdict {
     for node in status.nodes.iter().filter(|it| !it.voter) {
         is_whole = false;
         detail += &format!("; a change of the roster is unfinished for {}", node.name);
-    }
-    if !status.older_sdks.is_empty() {
-        is_whole = false;
-        let servers = count(status.older_sdks.len(), "server");
-        detail += &format!("; an SDK of release 0.3 is in use on {servers}: see `inforce status`");
     }
     if status.sealed {
         is_whole = false;

@@ -17,9 +17,6 @@ use crate::wording::MEGABYTE;
 const SEALED: &str = "SEALED: This cluster answers checks, but takes no change, not even a \
     revocation. See \"Moving a cluster\" in docs/backups.md.";
 
-pub(super) const OLDER_SDK: &str = "An SDK of release 0.3 lacks fixes to filters and held \
-    sessions. Upgrade it in each application there, and then restart the agent to clear this.";
-
 /// Show the nodes, the leader, the relays, the caches, and who is delaying writes
 ///
 /// It is the view of the first node that answers, so that it works without a majority. Exits with 75
@@ -57,7 +54,6 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
         .chain(sources(&status))
         .chain(missing_servers(&status))
         .chain(older_servers(&status))
-        .chain(older_sdks(&status))
         .chain(stopped_providers(&status))
         .chain(unidentified(&status))
         .chain(tokens(&status));
@@ -193,12 +189,6 @@ fn older_servers(status: &Status) -> Option<String> {
                   the changelog lists. Upgrade it, and the SDKs of its applications.";
     let listed = table(["OLDER SERVER"], names.iter().map(|it| [harmless(it)]));
     (!names.is_empty()).then(|| format!("{listed}\n\n{advice}"))
-}
-
-fn older_sdks(status: &Status) -> Option<String> {
-    let names = &status.older_sdks;
-    let listed = table(["SERVER WITH AN OLDER SDK"], names.iter().map(|it| [it.to_string()]));
-    (!names.is_empty()).then(|| format!("{listed}\n\n{OLDER_SDK}"))
 }
 
 fn stopped_providers(status: &Status) -> Option<String> {

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use inforce_api::{AuditOutcome, AuditQuery, Change, WriteRequest};
 use inforce_faults::{Flow, Wipe};
-use inforce_protocol::Version;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -161,22 +160,16 @@ async fn a_path_may_end_in_a_slash_and_a_wrong_one_gets_scims_own_error() {
 }
 
 #[tokio::test]
-async fn a_filter_that_the_last_release_cannot_apply_waits_for_the_upgrade() {
+async fn a_filter_may_pick_emails_by_more_than_equality() {
     let remove = json!({"op": "remove", "path": "emails[value ew \"clinic\"]"});
-    for (version, status) in [(Version::THIRD, 400), (Version::FOURTH, 200)] {
-        let cluster = Cluster::start_with(|config| {
-            config.servers = 0;
-            config.node_args = vec![format!("--max-version={version}")];
-        })
-        .await;
-        let provider = cluster.provider();
-        let user = json!({"userName": "ana", "emails": [{"value": "ana@clinic"}]});
-        let (ana, _) = provider.create("Users", user).await;
-        assert_eq!(provider.send(Method::PATCH, &ana, patch(remove.clone())).await.0, status);
-        let both = json!({"Operations": [remove, active(false)]});
-        let (_, user) = provider.send(Method::PATCH, &ana, both).await;
-        assert_eq!((&user["active"], user["emails"].is_null()), (&json!(false), status == 200));
-    }
+    let cluster = Cluster::start(0).await;
+    let provider = cluster.provider();
+    let user = json!({"userName": "ana", "emails": [{"value": "ana@clinic"}]});
+    let (ana, _) = provider.create("Users", user).await;
+    assert_eq!(provider.send(Method::PATCH, &ana, patch(remove.clone())).await.0, 200);
+    let both = json!({"Operations": [remove, active(false)]});
+    let (_, user) = provider.send(Method::PATCH, &ana, both).await;
+    assert_eq!((&user["active"], user["emails"].is_null()), (&json!(false), true));
 }
 
 #[tokio::test]

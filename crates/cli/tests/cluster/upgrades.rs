@@ -126,38 +126,6 @@ async fn a_new_cluster_has_the_newest_version_and_names_its_older_servers() {
     eventually("it is named no more", async || older(0).await.is_empty()).await;
 }
 
-#[tokio::test]
-async fn status_and_doctor_name_a_server_whose_region_an_older_sdk_has_opened() {
-    let cluster = Cluster::start_with(|config| config.servers = 2).await;
-    cluster.write([reader("ana").grant()]).await;
-    let region = |server: usize| cluster.server(server).cache.clone();
-    // This release's workers do not count, although they follow the agent through a restart.
-    let mut worker = cluster.worker(1);
-    assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
-    cluster.server(1).stop().await;
-    cluster.server(1).start().unwrap();
-    assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
-    // It is all that one of release 0.3 does to be seen.
-    std::fs::File::open(region(0)).unwrap();
-    let older = async |node| cluster.client.only(node).status().await.unwrap().older_sdks;
-    for node in 0..3 {
-        eventually("it is named", async || older(node).await == ["server-1".parse().unwrap()])
-            .await;
-    }
-    let shown = cluster.inforce("status").run().await.succeeded();
-    assert!(shown.contains("SERVER WITH AN OLDER SDK\nserver-1\n\n"), "{shown}");
-    for (server, is_old) in [(0, true), (1, false)] {
-        let command = format!("doctor --cache {}", region(server).display());
-        let shown = cluster.inforce(&command).run().await.succeeded();
-        assert_eq!(shown.contains("Upgrade it in each application"), is_old, "{shown}");
-        assert!(shown.contains("0.3 is in use on 1 server"), "{shown}");
-    }
-    upgrade(&cluster.server(0)).await;
-    cluster.wait_for_servers(&cluster.servers()).await.unwrap();
-    eventually("it is named no more", async || older(0).await.is_empty()).await;
-    assert!(!inforce_agent::has_seen_old_sdk(&region(0)));
-}
-
 /// Release 0.1 reports this alert as "no wire version in common".
 #[tokio::test]
 async fn a_member_of_release_0_1_is_turned_away_at_the_handshake() {

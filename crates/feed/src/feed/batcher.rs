@@ -13,7 +13,7 @@ use std::thread;
 use std::time::Instant;
 
 use inforce_index::Parts;
-use inforce_protocol::{Head, LogPrefix, Position, Range, SMALL_RANGE_BYTES, Version};
+use inforce_protocol::{Head, LogPrefix, Position, Range, SMALL_RANGE_BYTES};
 use parking_lot::Mutex;
 
 use super::saved::SavedRanges;
@@ -82,17 +82,13 @@ impl Batcher {
         self.send(Step::Restored(head, window));
     }
 
-    /// A snapshot is being taken at the end of `history`, where the cluster has this `version`. The
-    /// function saves the ranges before it.
-    pub fn pin(&self, history: LogPrefix, version: Version) -> impl FnOnce() + Send + use<> {
+    /// A snapshot is being taken at the end of `history`. The function saves the ranges before it.
+    pub fn pin(&self, history: LogPrefix) -> impl FnOnce() + Send + use<> {
         let (found, last) = sync_channel(1);
         self.send(Step::Pinned(self.saved.wanted_bytes(), found));
         let saved = self.saved.clone();
         move || {
-            let save = |(start, ranges)| match version >= Version::FOURTH {
-                true => saved.save(&history, start, ranges),
-                false => saved.save_third(&history, start, ranges),
-            };
+            let save = |(start, ranges)| saved.save(&history, start, ranges);
             if let Err(error) = last.recv().map_err(io::Error::other).and_then(save) {
                 tracing::warn!(%error, "could not save the last ranges: a restart may take longer");
             }

@@ -23,14 +23,13 @@ const FILE: &str = "ranges";
 /// Names the format of the records.
 const SEED: u64 = u64::from_le_bytes(*b"ranges 4");
 
-/// Release 0.3 replaces a file of one record, and reads no other.
+/// Release 0.3 wrote a file of one record.
 const THIRD_MAGIC: &str = "inforce ranges 3\n";
 
 /// Twice what a cache lets its checkpoint fall behind, as the window weighs ranges.
 const APPENDED_BYTES: usize = 4 << 20;
 
-/// What a file begins with, unless an import has outrun it. An agent of release 0.3 falls further
-/// behind, and one that goes back to that release has only its base.
+/// What a file begins with, unless an import has outrun it.
 const FIRST_BYTES: usize = 32 << 20;
 
 /// A longer file would hold up the node's start.
@@ -62,19 +61,6 @@ impl SavedRanges {
 
     fn appendable(&self) -> Option<(Chain, Mark)> {
         self.end.lock().filter(|(chain, _)| chain.bytes() < LONGEST_FILE)
-    }
-
-    /// The same as [`save`](Self::save), for a node that may yet go back to release 0.3 (V1).
-    pub(super) fn save_third(
-        &self,
-        history: &LogPrefix,
-        start: Position,
-        ranges: Vec<Range>,
-    ) -> io::Result<()> {
-        *self.end.lock() = None;
-        let record: Record = (Version::THIRD, history.clone(), start, ranges);
-        let record = postcard::to_stdvec(&record).map_err(io::Error::other)?;
-        inforce_files::write_checked(&self.file, THIRD_MAGIC, &record)
     }
 
     /// Saves the `ranges` that lead from `start` to the end of `history`. Blocks.
@@ -126,7 +112,7 @@ impl SavedRanges {
 /// Adds the ranges of a `record` to the `window`, and gives the history at whose end that then is.
 fn extend(window: &mut Option<Window>, record: &[u8]) -> Option<LogPrefix> {
     let (version, history, start, ranges): Record = postcard::from_bytes(record).ok()?;
-    Version::NEWEST.and_older().find(|&it| it == version)?;
+    (Version::THIRD..=Version::NEWEST).contains(&version).then_some(())?;
     let window = window.get_or_insert_with(|| Window::new(start, WINDOW_BYTES));
     ranges.into_iter().for_each(|range| window.push(range));
     (window.end() == history.position()).then_some(history)
@@ -207,15 +193,17 @@ mod tests {
     }
 
     #[test]
-    fn the_file_of_release_0_3_is_written_and_read() {
+    fn the_files_of_releases_0_3_and_0_4_are_read() {
         let data = tempfile::tempdir().unwrap();
         let saved = SavedRanges::open(data.path()).unwrap();
         let (expected, histories) = log(1);
-        saved.save_third(&histories[2], Position::ZERO, expected.clone()).unwrap();
         let record = (Version::THIRD, &histories[2], Position::ZERO, &expected);
-        let written = inforce_files::read_checked(&saved.file, "inforce ranges 3\n").unwrap();
-        assert_eq!(written, postcard::to_stdvec(&record).ok());
+        let record = postcard::to_stdvec(&record).unwrap();
+        inforce_files::write_checked(&saved.file, "inforce ranges 3\n", &record).unwrap();
         assert_eq!(ranges(&saved.load(&histories[1])), None);
+        assert_eq!(ranges(&saved.load(&histories[2])).unwrap(), expected);
+
+        Chain::on(SEED).append(&saved.file, &record).unwrap();
         assert_eq!(ranges(&saved.load(&histories[2])).unwrap(), expected);
     }
 }

@@ -37,7 +37,7 @@ pub(crate) fn write(region: &Region, warrant: Warrant) {
 }
 
 /// The second copy is read only while the first is being written, and so before anything is sent that
-/// rests on the change. An agent of release 0.3 writes neither.
+/// rests on the change.
 pub(crate) fn read(region: &Region) -> Option<Warrant> {
     let read_whole = |(sum, place): (&Word, &[Word])| {
         let sum = sum.acquire();

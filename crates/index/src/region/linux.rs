@@ -2,12 +2,11 @@
 
 use std::ffi::{OsString, c_int};
 use std::fs::{self, File, Metadata, Permissions};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::net::UdpSocket;
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU32;
@@ -134,16 +133,8 @@ pub(crate) fn install(file: &File, place: &Path) -> io::Result<()> {
     fs::remove_file(&staged).ok();
     let nameless = format!("/proc/self/fd/{}", file.as_raw_fd());
     linkat(CWD, nameless, CWD, &staged, AtFlags::SYMLINK_FOLLOW)?;
-    // Without it, workers of this release only pass for older ones.
-    let second_name = beside(place, SECOND_NAME);
-    fs::remove_file(&second_name).ok();
-    fs::hard_link(&staged, second_name).ok();
     fs::rename(staged, place)
 }
-
-/// A region has a second name, by which this release opens it. Release 0.3 knows only the first, so
-/// an agent that watches its directory can tell that an SDK of that release is in use.
-const SECOND_NAME: &str = ".v2";
 
 fn beside(place: &Path, suffix: &str) -> PathBuf {
     let mut path = OsString::from(place);
@@ -151,32 +142,13 @@ fn beside(place: &Path, suffix: &str) -> PathBuf {
     path.into()
 }
 
-/// Opens the very file that is at `place`, by its [second name](SECOND_NAME) if it has that.
-/// Every refused check comes here, so it allocates only if `place` is a symbolic link.
+/// Opens the file at `place`, whoever has put it there.
 pub(crate) fn open_region(place: &Path, access: Access) -> io::Result<File> {
     let flags = match access {
         Access::Read => OFlags::RDONLY,
         Access::Write => OFlags::RDWR,
     } | OFlags::CLOEXEC
         | OFlags::NONBLOCK;
-    let second_name_of = |path: &Path| -> Option<File> {
-        let mut buffer = [0; libc::PATH_MAX as usize];
-        let mut name = io::Cursor::new(&mut buffer[..]);
-        name.write_all(path.as_os_str().as_bytes()).ok()?;
-        name.write_all(SECOND_NAME.as_bytes()).ok()?;
-        let name = &name.get_ref()[..name.position() as usize];
-        let file =
-            File::from(rustix::fs::open(name, flags | OFlags::NOFOLLOW, Mode::empty()).ok()?);
-        (file_id(&file.metadata().ok()?) == file_id(&place.metadata().ok()?)).then_some(file)
-    };
-    // The region may have been replaced between the two looks, or `place` may be a link to it.
-    let second_try = || match place.is_symlink() {
-        true => second_name_of(&fs::canonicalize(place).ok()?),
-        false => second_name_of(place),
-    };
-    if let Some(file) = second_name_of(place).or_else(second_try) {
-        return Ok(file);
-    }
     Ok(rustix::fs::open(place, flags, Mode::empty())?.into())
 }
 

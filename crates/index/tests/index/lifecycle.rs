@@ -90,8 +90,7 @@ fn a_region_appears_only_when_installed_and_only_to_its_group() {
     assert_eq!(folder.path().read_dir().unwrap().count(), 0);
     writer.install().unwrap();
     writer.install().unwrap();
-    assert_eq!(folder.path().read_dir().unwrap().count(), 2);
-    assert!(Reader::open(&place).unwrap().is_at(&folder.path().join("cache.v2")));
+    assert_eq!(folder.path().read_dir().unwrap().count(), 1);
     assert_eq!(place.metadata().unwrap().permissions().mode() & 0o777, 0o640);
     assert!(Reader::open(&place).unwrap().is_at(&place));
 }

@@ -99,6 +99,9 @@ fn guest(round_trip: Duration) -> (Writer, Reader, [Node; 3]) {
     apply(&mut writer, &ana_reads_chart(true));
     let nodes = [1, 2, 3].map(Node::new);
     writer.gate().set_contacts(&contacts(&nodes, round_trip));
+    let mut words = [0; Warrant::WORDS];
+    words[0] = u64::MAX;
+    writer.gate().set_warrant(Warrant::from_words(words));
     let reader = writer.reader();
     (writer, reader, nodes)
 }
@@ -317,9 +320,6 @@ fn a_check_shares_no_proof_once_the_lease_behind_the_deadline_has_ended() {
     let proof = reader.prove();
     nodes[..2].iter().for_each(|node| _ = node.answer(1));
     assert!(reader.honours(&proof));
-    writer.gate().set_deadline(boottime() + Duration::from_millis(100));
-    assert!(!reader.honours(&proof), "an agent of 0.3 publishes that after any lease");
-    writer.gate().set_deadline(Moment(u64::MAX));
     for (until, outcome) in [(boottime() + FAR, Ok(true)), (boottime(), UNCONFIRMED)] {
         let mut words = [0; Warrant::WORDS];
         words[0] = until.0;

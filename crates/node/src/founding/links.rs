@@ -62,8 +62,7 @@ impl Records {
                     let reply = on_record::answer(writer, link.peer_certificate(), statement).await;
                     return link.send(&reply).await;
                 }
-                (RecordRequest::OldSdk(agent), _) if let Identity::Cache(server) = peer => {
-                    writer.old_sdks.note(server, agent);
+                (RecordRequest::OldSdk(_), _) if matches!(peer, Identity::Cache(_)) => {
                     return link.send(&true).await;
                 }
                 (

@@ -123,7 +123,6 @@ pub(super) fn status_for_owner(whole: Status) -> Status {
         leases: None,
         upgrade_waits_for: Vec::new(),
         older_servers: Vec::new(),
-        older_sdks: Vec::new(),
         stopped_providers: Vec::new(),
         unidentified_administrators: Vec::new(),
         size: None,

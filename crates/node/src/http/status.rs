@@ -14,7 +14,7 @@ use inforce_protocol::{NodeAddress, NodeName, Position, Roster, Standing, Versio
 use inforce_state::{AppliedRights, FoundingKind};
 
 pub(super) use self::fleet::Listed;
-use self::fleet::{older_sdks, older_servers, relay_status};
+use self::fleet::{older_servers, relay_status};
 use super::Api;
 use crate::upgrade::Laggards;
 
@@ -85,7 +85,6 @@ impl Api {
             size: Some(rights.size),
             upgrade_waits_for,
             older_servers,
-            older_sdks: older_sdks(&self.node.writer.old_sdks, caches),
             stopped_providers: self.stopped_providers(&rights),
             unidentified_administrators: rights.unidentified(),
             token_warnings: self.token_expiry.warnings(

@@ -12,7 +12,7 @@ use inforce_feed::clock;
 use inforce_link::{Dialer, Frame, Link, LinkError, Purpose, SharedSender};
 use inforce_log::ClockReport;
 use inforce_protocol::policy::Probe;
-use inforce_protocol::{NodeAddress, NodeHolds, NodeName, Position, Version, Vouch};
+use inforce_protocol::{NodeAddress, NodeHolds, NodeName, Position, Vouch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -40,7 +40,7 @@ pub(crate) struct Message {
     holds: Option<NodeHolds>,
 }
 
-/// Follows each [`Message`], and completes its `holds` (L8). A node of release 0.3 neither sends nor reads it.
+/// Follows each [`Message`], and completes its `holds` (L8).
 pub(crate) type Missing = Vec<(Position, u32)>;
 
 impl Message {
@@ -49,9 +49,6 @@ impl Message {
     }
 
     async fn receive(link: &mut Link) -> Result<Self, LinkError> {
-        if link.version() < Version::FOURTH {
-            return link.receive_within(PEER_TIMEOUT).await;
-        }
         let (message, missing): (Self, Missing) = link.receive_within(PEER_TIMEOUT).await?;
         Ok(Self { holds: message.holds.map(|it| NodeHolds { missing, ..it }), ..message })
     }
@@ -66,7 +63,7 @@ struct Heartbeat {
     leader: Option<NodeName>,
 }
 
-/// What a [`Heartbeat`] asked of one peer. A [`Floor`] follows it, except from a node of release 0.3.
+/// What a [`Heartbeat`] asked of one peer. A [`Floor`] follows it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Answer {
     echo: Option<Probe>,
@@ -170,11 +167,7 @@ pub(crate) async fn serve_peer(
     leases.cluster.outbox.is_heartbeat_due.notify_one();
     let hear_answers = async {
         loop {
-            let (Answer { echo, pong }, floor): (_, Floor) =
-                match receiver.version() >= Version::FOURTH {
-                    true => receiver.receive().await?,
-                    false => (receiver.receive().await?, None),
-                };
+            let (Answer { echo, pong }, floor): (_, Floor) = receiver.receive().await?;
             if let Some(pong) = pong {
                 leases.peers.pauses.hear(peer, pong);
                 leases.hear_floor(peer, pong, floor);

@@ -93,17 +93,15 @@ pub enum FromNode {
     Records(Vec<SignedRecord>),
     /// Asks for a list of the relay's caches, for `status`.
     Survey(u64),
-    /// Answers a request, and names the [cadence](Fleet::cadence). From [`Version::FOURTH`] on.
+    /// Answers a request, and names the [cadence](Fleet::cadence).
     PacedGrant(NodeGrant, Duration),
 }
 
 impl FromNode {
-    /// The form in which a link of this `version` carries it.
-    pub fn for_link(self, version: Version) -> Self {
+    /// The form in which a link carries it.
+    pub fn for_link(self) -> Self {
         match self {
-            Self::Grant(grant) if version >= Version::FOURTH => {
-                Self::PacedGrant(grant, grant.fleet.cadence)
-            }
+            Self::Grant(grant) => Self::PacedGrant(grant, grant.fleet.cadence),
             other => other,
         }
     }

@@ -96,11 +96,6 @@ pub(super) fn distance_of_cache(least: Duration) -> Duration {
     least.min(MAX_LEASE).saturating_sub(HEARTBEAT) / 2
 }
 
-/// What a cache asks for. Only a relay of release 0.3 heeds it.
-pub(crate) fn asked_by_cache(distance: Duration) -> Duration {
-    needed_by_cache(least_for_cache(distance), Duration::ZERO).max(SHORTEST_LEASE)
-}
-
 /// A vote on the fleet's usual lease, for a server that needs at `least` this much, and this `slack`.
 pub(super) fn needed_by_cache(least: Duration, slack: Duration) -> Duration {
     least.saturating_add(HEARTBEAT / 2 + slack).min(MAX_CACHE_LEASE)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use inforce_protocol::cache::Settings;
-use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, FromNode, Round, Version};
+use inforce_protocol::{ClockTrust, DEFAULT_LONGEST_LEASE, FromNode, Round};
 
 use crate::world::{At, HOP, Message, ONE, PROMPT, World, ms};
 
@@ -70,17 +70,15 @@ fn a_lone_write_does_not_wait_for_the_cadence() {
 }
 
 #[test]
-fn the_cadence_crosses_a_link_of_this_release_and_an_older_relay_gets_a_grant_that_it_knows() {
+fn the_cadence_crosses_a_link() {
     let mut world = sites(20, true);
     world.hold(|_, _, it| matches!(it, Message::FromNode(FromNode::Grant(_))));
     world.run(ms(20));
     let Some((.., Message::FromNode(FromNode::Grant(sent)))) = world.held.pop() else { panic!() };
     assert!(!sent.fleet.cadence.is_zero());
-    let across = |version| {
-        let bytes = postcard::to_allocvec(&FromNode::Grant(sent).for_link(version)).unwrap();
-        postcard::from_bytes::<FromNode>(&bytes).unwrap()
+    let bytes = postcard::to_allocvec(&FromNode::Grant(sent).for_link()).unwrap();
+    let FromNode::PacedGrant(grant, cadence) = postcard::from_bytes(&bytes).unwrap() else {
+        panic!()
     };
-    assert_eq!(across(Version::THIRD), FromNode::Grant(sent.with_cadence(Duration::ZERO)));
-    let FromNode::PacedGrant(grant, cadence) = across(Version::FOURTH) else { panic!() };
     assert_eq!(grant.with_cadence(cadence), sent);
 }

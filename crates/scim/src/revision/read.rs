@@ -72,14 +72,6 @@ impl Revision {
         reader.refuse_unknown();
         reader.finish()
     }
-
-    /// The same revision, unless it picks emails by more than `eq`, which release 0.3 cannot apply.
-    pub fn for_third_release(self, kind: Kind) -> Result<Self, Unreadable> {
-        let has_filter = self.edits.iter().any(|it| matches!(it.1, Edit::Matching(..)));
-        let error =
-            has_filter.then(|| syntax("until all nodes are upgraded, pick emails with `eq`"));
-        Reader { error, ..Reader::new(kind, self) }.finish()
-    }
 }
 
 struct Reader {

@@ -471,13 +471,8 @@ async fn a_new_cluster_does_not_replace_one_that_is_founded_just_after_it() {
 }
 
 /// Loses a revocation to a forced excuse. Returns the entry before the next write, and what `audit` prints.
-async fn record_of_an_excuse(node_args: &[&str]) -> (serde_json::Value, String) {
-    let node_args = node_args.iter().map(ToString::to_string).collect();
-    let cluster = Cluster::start_with(|config| {
-        config.servers = 0;
-        config.node_args = node_args;
-    })
-    .await;
+async fn record_of_an_excuse() -> (serde_json::Value, String) {
+    let cluster = Cluster::start(0).await;
     let nodes = cluster.nodes();
     cluster.write([reader("ana").grant()]).await;
     cluster.wait_for_node(1).await.unwrap();
@@ -504,15 +499,8 @@ async fn record_of_an_excuse(node_args: &[&str]) -> (serde_json::Value, String) 
 
 #[tokio::test]
 async fn an_excuse_is_in_the_audit_trail() {
-    let (record, printed) = record_of_an_excuse(&[]).await;
+    let (record, printed) = record_of_an_excuse().await;
     let excuse = serde_json::json!({"excuse": {"members": ["node-3"], "founder": "node-2"}});
     assert_eq!(record["administration"], excuse);
-    assert!(printed.contains("excuse node-3"), "{printed}");
-}
-
-#[tokio::test]
-async fn an_excuse_before_the_version_has_risen_is_recorded_in_a_form_that_release_0_3_reads() {
-    let (record, printed) = record_of_an_excuse(&["--max-version=12"]).await;
-    assert!(record["administration"].is_null(), "{record}");
     assert!(printed.contains("excuse node-3"), "{printed}");
 }

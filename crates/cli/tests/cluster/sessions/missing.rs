@@ -2,7 +2,6 @@
 
 use inforce_faults::{Flow, Wipe};
 use inforce_local::Process;
-use inforce_protocol::{HOLDS_END_WITHIN, Version};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -137,38 +136,6 @@ async fn an_agent_that_has_stopped_is_unheard_only_if_it_left_a_session_open() {
     assert_eq!(receipt["holds"]["servers_unheard"], 1, "{receipt}");
     assert_eq!(receipt["verdict"], "unverified");
     await_missing(&cluster, &["server-4"]).await;
-}
-
-/// Release 0.3 could not read the entry, so the way back must stay open.
-#[tokio::test]
-async fn holds_need_no_record_until_the_cluster_has_the_version_for_it() {
-    let older = format!("--max-version={}", Version::THIRD);
-    let cluster = Cluster::start_with(|config| {
-        config.nodes = 1;
-        config.node_args = vec![older.clone(), "--upgrade-trial=0s".into()];
-        config.servers = 1;
-    })
-    .await;
-    run(&cluster, &["grant ana read ward/4"]).await;
-    let mut stuck = hold(&cluster, 0, "ana read ward/4").await;
-
-    let node = &cluster.nodes()[0];
-    node.stop().await;
-    stuck.revoked().await;
-    node.edit_argv(|argv| argv.retain(|it| *it != older));
-    node.start().unwrap();
-    let version = async || Some(cluster.client.status().await.ok()?.version);
-    eventually("the version rises", async || version().await == Some(Version::FOURTH)).await;
-    // The agent asks again every few seconds, and a frozen one shows whether it is on record.
-    eventually("the agent goes on record", async || {
-        cluster.server(0).freeze();
-        tokio::time::sleep(2 * HOLDS_END_WITHIN).await;
-        let missing = cluster.client.status().await.unwrap().missing_servers;
-        cluster.server(0).thaw();
-        tokio::time::sleep(HOLDS_END_WITHIN / 2).await;
-        !missing.is_empty()
-    })
-    .await;
 }
 
 async fn one_node_and_server() -> Cluster {

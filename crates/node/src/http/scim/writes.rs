@@ -13,7 +13,7 @@ use axum::http::StatusCode;
 use axum::http::header::LOCATION;
 use axum::response::IntoResponse;
 use inforce_api::{Outcome, Problem, ProblemKind};
-use inforce_protocol::{Position, Version};
+use inforce_protocol::Position;
 use inforce_scim::{Error, Id, Kind, Object, Operation, Resource, Revision, Unreadable};
 use inforce_state::provision::{Answer, Progress};
 use tokio::task::spawn_blocking;
@@ -101,12 +101,7 @@ async fn submit(
         let operation = operation(id, revision);
         (Proposal::provision(&writer, &actor, &operation, arrived), operation)
     };
-    let is_upgraded = api.node.credentials.cluster_version() >= Version::FOURTH;
-    let admit =
-        move |it: Revision| if is_upgraded { Ok(it) } else { it.for_third_release(id.kind()) };
-    let encoded = api
-        .documents
-        .json_into(body, move |it| Ok(read(id.kind(), &it).and_then(admit).map(encode)));
+    let encoded = api.documents.json_into(body, move |it| Ok(read(id.kind(), &it).map(encode)));
     let (proposal, operation) = match encoded.await? {
         Ok(encoded) => encoded,
         Err(Unreadable { error, removals: None }) => return Err(error.into()),

@@ -6,7 +6,6 @@ use inforce_api::{CacheState, CacheStatus, Delay, RelayState, RelayStatus};
 use inforce_link::Identity;
 use inforce_protocol::{CacheName, CacheView, Position, RelayId, RelayView, SiteName, Standing};
 
-use crate::old_sdks::OldSdks;
 use crate::upgrade::Laggards;
 
 /// A cache, and the relay that it follows.
@@ -67,11 +66,6 @@ pub(super) fn older_servers(laggards: &Laggards, caches: &[Listed]) -> Vec<Strin
     let relays = laggards.relays.difference(&explained).filter(may_hide_one);
     let relays = relays.map(|it| format!("a server of {it}"));
     laggards.servers.iter().map(CacheName::to_string).chain(relays).collect()
-}
-
-pub(super) fn older_sdks(seen: &OldSdks, caches: &[Listed]) -> Vec<CacheName> {
-    let names = caches.iter().filter(|it| seen.has(&it.view)).map(|it| it.view.name);
-    BTreeSet::from_iter(names).into_iter().collect()
 }
 
 pub(super) fn relay_status(relay: &RelayView, witnesses: &[Identity]) -> RelayStatus {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::JITTER;
 use crate::policy::LONGEST_ROUND;
-use crate::policy::length::{Distance, asked_by_cache, least_for_cache};
+use crate::policy::length::{Distance, least_for_cache};
 use crate::policy::tuning::{CACHE_PROBES_EVERY, REDIAL_AFTER};
 use crate::{
     ASKS_WITHIN, Grant, LeaseLength, MAX_LEASE, Moment, Position, Readiness, RelayId, Want,
@@ -249,10 +249,8 @@ impl Contact {
         detour: Duration,
     ) -> Option<Want> {
         let want = if let Some(at_once) = self.take_renewal(now, fixed, detour) {
-            let distance = self.distance.get();
-            // Only a relay of release 0.3 goes by a length that is not fixed.
-            let length = fixed.map_or_else(|| asked_by_cache(distance), LeaseLength::get);
-            Want::Lease { length, least: least_for_cache(distance), at_once }
+            let least = least_for_cache(self.distance.get());
+            Want::Lease { length: fixed.map_or(least, LeaseLength::get), least, at_once }
         } else if self.probe_at()? <= now {
             // H4: a relay that cannot grant may leave any other request unanswered.
             self.probe_at = now + CACHE_PROBES_EVERY;
