@@ -1,14 +1,18 @@
 //! What one incarnation of a cache leaves to the next.
 
+use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
 use inforce_index::machine::HostWatch;
 use inforce_index::{LONGEST_RESTART, Predecessor, RESTART_WAIT, boottime};
-use inforce_protocol::{Moment, NodeAddress, Token};
+use inforce_link::Revocations;
+use inforce_protocol::{CertificateId, Moment, NodeAddress, Token};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::Config;
+use crate::checkpoint::{PATIENCE, unless_hung};
 use crate::records::Records;
 use crate::suppliers::Suppliers;
 
@@ -21,6 +25,7 @@ pub(crate) struct Handover {
     pub(crate) host_watch: HostWatch,
     pub(crate) records: Records,
     pub(crate) suppliers: Suppliers,
+    revocations: Revocations,
     /// The last snapshot that was downloaded, for as long as only a later one could help.
     pub(crate) downloaded: Option<Token>,
     /// The last region, if its checks wait for the next.
@@ -36,9 +41,25 @@ impl Handover {
             host_watch: HostWatch::default(),
             records,
             suppliers: Suppliers::new(config.dialer.credentials().clone()),
+            revocations: Revocations::in_memory(config.dialer.credentials().clone()),
             downloaded: None,
             predecessor: None,
         }
+    }
+
+    /// Refuses the certificates that earlier processes have saved in `directory`, and saves more there.
+    pub(crate) async fn recall_revocations(&mut self, directory: &Path, config: &Config) {
+        let directory = directory.to_owned();
+        let credentials = config.dialer.credentials().clone();
+        match unless_hung(PATIENCE, move || Ok(Revocations::load(&directory, credentials))).await {
+            Ok(revocations) => self.revocations = revocations,
+            Err(error) => tracing::warn!(%error, "cannot read the revoked certificates"),
+        }
+    }
+
+    /// Refuses these certificates from now on, also after a restart. It does not wait for the disk.
+    pub(crate) fn revoke(&mut self, certificates: &[CertificateId]) {
+        self.revocations.add(certificates).map(spawn_blocking);
     }
 
     /// Does `work` whose time the waiting checks are not to count, as [`RESTART_WAIT`] says.

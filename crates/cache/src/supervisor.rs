@@ -59,6 +59,7 @@ impl Supervisor {
         let seeds = self.config.seeds().await;
         let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), seeds.clone()).await?;
         if let Some(directory) = checkpoints.directory() {
+            handover.recall_revocations(directory, &self.config).await;
             handover.records.keep_in(directory.to_owned(), seeds).await;
         }
         handover.records.post_on(self.board.clone());

@@ -14,13 +14,11 @@ pub(crate) struct Suppliers {
     inherited: Vec<CertificateId>,
     /// Revoked before the present state began to load.
     disowned: BTreeSet<CertificateId>,
-    /// Those for which a state was dropped, and whose revocation the next has yet to reach in the log.
-    unlogged: Vec<CertificateId>,
 }
 
 impl Suppliers {
     pub(crate) fn new(credentials: Credentials) -> Self {
-        Self { credentials, inherited: Vec::new(), disowned: BTreeSet::new(), unlogged: Vec::new() }
+        Self { credentials, inherited: Vec::new(), disowned: BTreeSet::new() }
     }
 
     /// For a state that has just been loaded.
@@ -47,14 +45,7 @@ impl Suppliers {
         let mut revoked = self.all();
         revoked.retain(|&it| self.credentials.is_revoked(it));
         self.disowned.extend(&revoked);
-        self.unlogged.extend(&revoked);
         !revoked.is_empty()
-    }
-
-    /// Whether a state that lists these as `revoked` has just reached a disowned relay's revocation.
-    /// A checkpoint is then due, so that the next process knows of it from the start.
-    pub(crate) fn note_logged(&mut self, revoked: &[CertificateId]) -> bool {
-        self.unlogged.extract_if(.., |it| revoked.contains(it)).count() > 0
     }
 }
 
@@ -81,18 +72,5 @@ mod tests {
         assert!(!is_tainted(&[], &relay));
         assert!(is_tainted(&relay, &relay));
         assert!(is_tainted(&[], &[]));
-    }
-
-    #[tokio::test]
-    async fn one_checkpoint_is_due_when_the_state_reaches_a_disowned_relays_revocation() {
-        let authority = TestAuthority::new();
-        let dialer = authority.config(Layout::Shared("unused".into())).dialer;
-        authority.relay_met_by(&dialer).await;
-        let relay = dialer.credentials().relays_met();
-        let mut suppliers = Suppliers::new(dialer.credentials().clone());
-        dialer.credentials().revoke(&relay);
-        assert!(suppliers.disown_revoked());
-        let due = [&[][..], &relay, &relay].map(|it| suppliers.note_logged(it));
-        assert_eq!(due, [false, true, false]);
     }
 }

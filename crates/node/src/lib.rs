@@ -22,7 +22,6 @@ mod read;
 mod receipts;
 mod registrar;
 mod replay;
-mod revocations;
 mod roster;
 mod runtimes;
 mod serving;

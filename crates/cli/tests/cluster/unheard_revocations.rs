@@ -4,8 +4,9 @@ use std::path::Path;
 
 use inforce_api::Timestamp;
 use inforce_faults::Wipe;
-use inforce_link::{LinkError, Purpose};
+use inforce_link::{Acceptor, Credentials, LinkError, Purpose};
 use serde_json::{Value, json};
+use tokio::net::TcpListener;
 
 use crate::backups::restore;
 use crate::certificates::dialer;
@@ -100,6 +101,64 @@ async fn revoking_a_relay_names_each_server_that_no_other_relay_shows_to_have_he
     let revoke = format!("cert revoke-relay {} --ca ca", cluster.relays_of(0)[0].name);
     let named = ["enrolled", "issued", "server-1"].map(|it| format!("{it}.cache.inforce"));
     assert_eq!(unheard(&cluster, &revoke).await, json!(named));
+}
+
+#[tokio::test]
+async fn a_name_that_two_servers_share_has_heard_only_once_both_have() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.servers = 2;
+    })
+    .await;
+    let [first, twin] = [0, 1].map(|it| cluster.server(it));
+    twin.stop().await;
+    for file in ["cert.pem", "key.pem"] {
+        std::fs::copy(first.tls.join(file), twin.tls.join(file)).unwrap();
+    }
+    twin.start().unwrap();
+    eventually("both have the name", async || {
+        let caches = cluster.client.status().await.unwrap().caches;
+        caches.iter().map(|it| it.name.as_str()).eq(["server-1"; 2])
+    })
+    .await;
+    cluster.run_all(&["cert issue relay east-1 --site east --ca ca --out east-1"]).await;
+
+    twin.freeze();
+    let revoke = "cert revoke east-1/cert.pem";
+    assert_eq!(unheard(&cluster, revoke).await, json!(["server-1.cache.inforce"]));
+    twin.thaw();
+    cluster.run_all(&[revoke]).await;
+}
+
+/// The agent has never met that relay, and its checkpoint is from before the revocation.
+#[tokio::test]
+async fn an_agent_that_has_heard_of_a_revocation_knows_it_after_a_crash_with_nobody_to_ask() {
+    let cluster = Cluster::start_with(|config| {
+        config.nodes = 1;
+        config.sites = 1;
+        config.servers = 1;
+    })
+    .await;
+    let server = cluster.server(0);
+    let [stolen, other] = cluster.relays_of(0) else { panic!("a site has 2 relays") };
+    stolen.kill();
+    server.stop().await;
+    std::fs::remove_dir_all(&server.data).unwrap();
+    server.start().unwrap();
+    eventually("it has a checkpoint", async || server.data.join("checkpoint").exists()).await;
+    cluster.run_all(&[&format!("cert revoke-relay {} --ca ca", stolen.name)]).await;
+    cluster.nodes()[0].kill();
+    other.kill();
+    server.kill();
+
+    let thief = Acceptor::new(Credentials::load(&stolen.tls).unwrap());
+    let listener = TcpListener::bind(stolen.address).await.unwrap();
+    server.start().unwrap();
+    for _ in 0..3 {
+        if let Ok(mut arrival) = thief.accept(listener.accept().await.unwrap().0).await {
+            assert!(arrival.link.receive_frame().await.is_err(), "it speaks to the thief");
+        }
+    }
 }
 
 #[tokio::test]

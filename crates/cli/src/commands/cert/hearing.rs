@@ -122,7 +122,11 @@ impl Revocation<'_> {
             }
         }
         for cache in &status.caches {
-            self.enter(roll, Identity::Cache(cache.name), cache.applied >= self.position);
+            self.enter(roll, Identity::Cache(cache.name), true);
+        }
+        // Several servers may have one name, and it has heard only if all of them have.
+        for cache in status.caches.iter().filter(|it| it.applied < self.position) {
+            roll.heard.remove(&Identity::Cache(cache.name).to_string());
         }
     }
 
