@@ -1,5 +1,5 @@
-//! What a task needs besides Rust. Whatever is fetched goes under `target`: nothing is installed
-//! on the machine, so no service is started and no package is upgraded.
+//! What a task needs besides Rust. Whatever is fetched goes into a directory of our own: nothing is
+//! installed on the machine, so no service is started and no package is upgraded.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -20,7 +20,7 @@ pub(crate) enum Need {
     DebianFiles(&'static str),
     /// Arguments for `pip install`, in a virtual environment.
     PyPi { venv: &'static str, packages: &'static str },
-    /// Packages of conda-forge, in an environment under `target`.
+    /// Packages of conda-forge, in an environment at this path.
     Conda { prefix: &'static str, packages: &'static str },
     /// A program for `cargo install`, as `NAME@VERSION`.
     Crate(&'static str),
@@ -144,7 +144,7 @@ impl Need {
             }
             Self::Conda { prefix, packages } => sh(&format!(
                 "HOME=$tools micromamba create --quiet --yes --root-prefix $tools/conda \
-                 --prefix $PWD/{prefix} --override-channels --channel conda-forge {packages}"
+                 --prefix $(realpath -m {prefix}) --override-channels --channel conda-forge {packages}"
             )),
             Self::Crate(name) => sh(&format!(
                 "unset CARGO_BUILD_BUILD_DIR

@@ -27,8 +27,8 @@ pub(crate) struct Args {
     /// Only build the stages of `--wide`, and pack them for another machine
     #[arg(long, requires = "wide")]
     pack: bool,
-    /// Build and fetch nothing, since such a pack has been unpacked here
-    #[arg(long, conflicts_with_all = ["pack", "no_run"])]
+    /// Build and fetch nothing, as where such a pack has been unpacked
+    #[arg(long, conflicts_with = "no_run")]
     built: bool,
     /// Only say what would be fetched
     #[arg(long)]
