@@ -9,6 +9,7 @@
 mod catalog;
 mod database;
 mod difference;
+mod effect;
 mod feed;
 mod mirror;
 mod pattern;

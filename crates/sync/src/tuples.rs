@@ -6,10 +6,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use inforce_api::Timestamp;
+use inforce_api::{SourceRelations, Timestamp};
 use serde::Serialize;
 
 use crate::catalog::Layout;
+use crate::effect::Effect;
 use crate::source::Source;
 
 /// The bad rows that are named in the log after one read of the tables, or one transaction.
@@ -80,6 +81,11 @@ impl Changes {
     pub(crate) fn push(&mut self, key: Key, before: Option<End>, end: Option<End>) {
         self.shortened.extend((end.is_some() && end < before).then(|| key.clone()));
         self.wanted.push((key, end));
+    }
+
+    /// What one of them can do to access.
+    pub(crate) fn effect_of(&self, (key, end): &Wanted, relations: &SourceRelations) -> Effect {
+        Effect::of(relations, key, end.is_none() || self.shortened.contains(key))
     }
 }
 

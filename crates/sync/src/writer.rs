@@ -88,6 +88,16 @@ impl<'a> Writer<'a> {
         self.refused.len() as u64
     }
 
+    /// Which of the source's relations grant, and which deny, under the models that answer now.
+    pub(crate) async fn relations(&self) -> Result<SourceRelations> {
+        Ok(self.nodes.source_relations(&SourceQuery { source: self.source.name() }).await?)
+    }
+
+    /// The tuples that the nodes have refused, and why.
+    pub(crate) fn refusals(&self) -> impl Iterator<Item = (&Key, &str)> {
+        self.refused.iter().map(|(key, cause)| (key, cause.as_str()))
+    }
+
     /// Returns once `changes`, which take the source to `lsn`, are in force.
     pub(crate) async fn write(&mut self, changes: Changes, lsn: Lsn) -> Result<()> {
         let Changes { wanted: mut changes, shortened } = changes;
