@@ -180,8 +180,8 @@ pub struct Sourced {
     pub change: u32,
     /// One source that has such a tuple.
     pub source: SourceName,
-    /// Whether the subject is suspended or deactivated, which outlasts any feed. If not, the change
-    /// is unverified.
+    /// Whether the subject is suspended or deactivated, which outlasts any feed, and nobody else can
+    /// get access through it. If not, the change is unverified.
     pub is_locked_out: bool,
 }
 

@@ -11,7 +11,7 @@ use inforce_index::{Edge, Space, Verdict, View};
 use inforce_model::{Object, Tuple, WILDCARD, spellings};
 
 use crate::reads::edge_of;
-use crate::{Hazard, Ledger, Op, Pin, Store, Triple, TupleKey};
+use crate::{Edition, Hazard, Ledger, Op, Pin, Store, Triple, TupleKey};
 
 /// How an emergency access is given.
 #[derive(Debug)]
@@ -44,6 +44,8 @@ pub enum Obstacle {
     Conditional,
     #[error("your check would still be denied, or would depend on a condition")]
     StillDenied,
+    #[error("a source owns that relation: give as `via` the relation that is for emergencies")]
+    Sourced,
 }
 
 impl Ledger {
@@ -124,6 +126,10 @@ impl Ledger {
         let name = access.store.clone().unwrap_or_else(|| self.stores.name_for(store));
         let change = self.tuple_for(&name, &user, access)?;
         let changes = Vec::from_iter(change.iter().map(Op::from));
+        // Nobody could end it early, and the feed would, without a word.
+        if self.edition >= Edition::Fifth && self.objection_of_sources(&changes, false).is_some() {
+            return Err(Obstacle::Sourced);
+        }
         if !self.would_allow(
             &changes,
             unix_ms(access.time),

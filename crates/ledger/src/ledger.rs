@@ -29,7 +29,7 @@ use crate::size::MOST;
 use crate::snapshot::OwnPart;
 use crate::stage::{Findings, Stage, Watches};
 use crate::stores::Stores;
-use crate::{Edition, Effects, Hazard, Journal, Objection, Pin, Snapshot, Sources};
+use crate::{Edition, Effects, Hazard, Journal, Objection, Pin, Snapshot, Sources, Taken};
 
 /// The state that the log adds up to, at one position.
 pub struct Ledger {
@@ -41,6 +41,7 @@ pub struct Ledger {
     pub(crate) name_bytes: u64,
     pub(crate) stores: Stores,
     pub(crate) sources: Sources,
+    pub(crate) taken: Taken,
     pub(crate) search_cache: SearchCache,
     long_lists: LongLists,
     pub(crate) case_index: CaseIndex,
@@ -112,6 +113,7 @@ impl Ledger {
             name_bytes: 0,
             stores: Stores::default(),
             sources: Sources::default(),
+            taken: Taken::default(),
             search_cache: SearchCache::default(),
             long_lists: LongLists::default(),
             case_index: CaseIndex::default(),
@@ -143,6 +145,7 @@ impl Ledger {
             name_bytes: self.name_bytes,
             stores: self.stores.clone(),
             sources: self.sources.clone(),
+            taken: self.taken.clone(),
             search_cache: self.search_cache.clone(),
             long_lists: LongLists::default(),
             case_index: self.case_index.fork(),
@@ -218,6 +221,7 @@ impl Ledger {
                 name_bytes,
                 stores,
                 sources: Sources::default(),
+                taken: Taken::default(),
                 search_cache,
                 case_index,
                 former,
@@ -324,6 +328,7 @@ impl Ledger {
         }
         let finished = batch.finish_with(&steps);
         before(self);
+        self.note_taken(self.taking(request.changes.iter().cloned(), position));
         self.stores = stores;
         self.give_up(given_up_by(&request.changes));
         let applied = (self.conclude(Ok(attempt)), self.publish(finished)?);

@@ -54,6 +54,7 @@ mod subjects;
 mod subtree;
 mod suspensions;
 mod sweep;
+mod taken;
 
 pub use case::{fold_case, fold_subject};
 pub use edition::Edition;
@@ -84,3 +85,4 @@ pub use stores::{
 };
 pub use subtree::Subtree;
 pub use suspensions::{Suspensions, also_covered};
+pub use taken::{Taken, Taking};

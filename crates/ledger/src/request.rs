@@ -227,6 +227,17 @@ impl<'a> Request<'a> {
         postcard::from_bytes(changes).ok()
     }
 
+    /// The changes of an encoded request, each of which is read only when its turn comes.
+    pub fn changes_of(encoded: &'a [u8]) -> impl Iterator<Item = Op<'a>> {
+        let (count, mut unread) =
+            Self::without_changes(encoded).map_or((0, encoded), |it| (it.1, it.2));
+        (0..count).map_while(move |_| {
+            let change;
+            (change, unread) = postcard::take_from_bytes(unread).ok()?;
+            Some(change)
+        })
+    }
+
     /// Its heading, given the [fingerprint](Self::fingerprint) that it has with all its changes.
     pub fn heading_with(&self, fingerprint: u64) -> Heading<'_> {
         Heading { key: self.key(), fingerprint, preconditions: &self.preconditions }

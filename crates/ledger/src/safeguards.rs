@@ -172,7 +172,12 @@ fn first_unknown(ledger: &Ledger, ops: &[Op<'_>], exists: impl Fn(&str) -> bool)
             Op::Suspend { subject } | Op::RevokeAll { subject } => {
                 let is_in_use = |id| !is_vacated(view, id) && ledger.is_in_a_fact(id);
                 let is_held = |it: &str| view.id(Space::Subject, it).is_some_and(is_in_use);
-                let is_known = |it: &str| is_held(it) || introduced.contains(it) || exists(it);
+                let has_rows = |it: &str| {
+                    ledger.taken.rows_of(it, 0).next().is_some()
+                        && !view.id(Space::Subject, it).is_some_and(|id| is_vacated(view, id))
+                };
+                let is_known =
+                    |it: &str| is_held(it) || has_rows(it) || introduced.contains(it) || exists(it);
                 return !covered(subject).any(|name| is_known(&name));
             }
             _ => {}

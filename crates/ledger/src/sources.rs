@@ -80,7 +80,7 @@ impl Sources {
         self.iter().find(|(_, it)| owns(it)).map(|(name, _)| name)
     }
 
-    fn owner_of(&self, tuple: TupleKey<'_>, stores: &Stores) -> Option<&str> {
+    pub(crate) fn owner_of(&self, tuple: TupleKey<'_>, stores: &Stores) -> Option<&str> {
         let is_its_store =
             |it: &Source| stores.find(tuple.store).is_some_and(|s| s.id == *it.store);
         let owns = |it: &Source| it.owns(tuple.object, tuple.relation) && is_its_store(it);
@@ -190,6 +190,18 @@ impl Ledger {
             }
             _ => {}
         }
+        self.forget_compared();
+    }
+
+    /// Whether `changes` are a feed's, under rules that let it do more than its scope would.
+    pub(crate) fn are_feeds(&self, changes: &[Op<'_>]) -> bool {
+        self.edition >= Edition::Fifth && matches!(changes.first(), Some(Op::Source { .. }))
+    }
+
+    /// Whether `changes` are a feed's, and a tombstone of `tuple` would mark no label as able to deny.
+    pub fn is_feeds_tombstone(&self, changes: &[Op<'_>], tuple: TupleKey<'_>) -> bool {
+        let home = || self.stores.home(self.index.view(), tuple);
+        self.are_feeds(changes) && home().is_some_and(|it| self.stores.labels[&it.label.0].can_deny)
     }
 }
 

@@ -43,7 +43,11 @@ pub(crate) fn check(
         | Op::Leave { .. }
         | Op::DefineRole { .. } => true,
         // It marks its whole relation as able to deny, for good, and so closes it to emergencies.
-        Op::WriteTuple { tuple, tombstone: true, .. } if !owns(tuple.store) => true,
+        Op::WriteTuple { tuple, tombstone: true, .. }
+            if !owns(tuple.store) && !ledger.is_feeds_tombstone(&request.changes, tuple) =>
+        {
+            true
+        }
         Op::WriteTuple { tuple, .. } | Op::DeleteTuple { tuple, .. } => {
             !(owns(tuple.store) || relations.contain(tuple, ledger))
                 || ledger.reaches_into_directory(change)

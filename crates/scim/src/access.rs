@@ -424,6 +424,23 @@ impl<'a> Access<'a> {
         sources.any(|it| it.owns(&tuple.object, &tuple.relation) && store() == Some(&it.store))
     }
 
+    /// Refuses a `name` that has been given up, while a source's rows would give access to its next
+    /// holder. No offboarding reaches those.
+    pub(crate) fn leave_rows_behind(&self, name: &Name, unix_ms: u64) -> Result<(), Error> {
+        let ledger = self.ledger;
+        if ledger.edition() < Edition::Fifth || ledger.sources().iter().next().is_none() {
+            return Ok(());
+        }
+        let mut names = self.known_spellings(name).into_iter().chain([name.clone()]);
+        let source = names.find_map(|it| ledger.source_left_with(&it, unix_ms));
+        let Some(source) = source.filter(|_| !self.is_handed_over(name)) else { return Ok(()) };
+        let detail = format!(
+            "the source {source} still has rows of whoever had this name before: delete them, or \
+             hand them over with `inforce join NAME {ADOPTABLE}`"
+        );
+        Err(Problem::new(ProblemKind::Conflict, detail).into())
+    }
+
     /// A user who would shed a block is suspended. Nothing else can stand in for one.
     fn keep_sourced_block(
         &mut self,

@@ -390,6 +390,8 @@ impl State {
             self.directory.follow(&request.changes, credential == Credential::Root, &self.ledger);
             if self.mode.held {
                 self.directory.list_repeated_members(&request.changes, &self.ledger);
+            } else {
+                self.ledger.forget_taken(&request.changes, position);
             }
             self.repeats.note(request, position, &self.ledger);
         }

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read};
 use std::sync::Arc;
 
 use inforce_audit::Trail;
-use inforce_ledger::{KeyAges, Ledger, Sources};
+use inforce_ledger::{KeyAges, Ledger, Sources, Taken};
 use inforce_log::{Extras, Founding, WriteSnapshot};
 use inforce_protocol::{
     CertificateId, Head, LogPrefix, NodeAddress, NodeName, Origin, Position, Roster, Rosters,
@@ -87,7 +87,9 @@ pub struct FourthAdditions {
 /// Follows the [`FourthAdditions`] from [`Version::FIFTH`] on. Until then a node must be able to go back
 /// to release 0.4, which refuses a snapshot that goes on. So only the fifth edition may change these.
 #[derive(Default, Serialize, Deserialize)]
-pub struct FifthAdditions {}
+pub struct FifthAdditions {
+    taken: Taken,
+}
 
 impl State {
     /// Pins the state, cheaply. `trail` gives the audit trail at the same position.
@@ -149,7 +151,7 @@ impl State {
             on_record: self.on_record.clone(),
             sources: self.ledger.sources().clone(),
         };
-        let fifth = FifthAdditions {};
+        let fifth = FifthAdditions { taken: self.ledger.taken().clone() };
         debug_assert!(
             self.version >= Version::FIFTH
                 || postcard::to_stdvec(&fifth) == postcard::to_stdvec(&FifthAdditions::default()),
@@ -210,7 +212,7 @@ impl State {
         let (additions, rest) = take_or_default::<Additions>(rest)?;
         let (third, rest) = take_or_default::<ThirdAdditions>(rest)?;
         let (fourth, rest) = take_or_default::<FourthAdditions>(rest)?;
-        let (FifthAdditions {}, rest) = take_or_default::<FifthAdditions>(rest)?;
+        let (fifth, rest) = take_or_default::<FifthAdditions>(rest)?;
         if !rest.is_empty() {
             return Err(io::Error::other(
                 "the snapshot goes on, so a newer release has written it",
@@ -242,6 +244,7 @@ impl State {
             ..Self::with(ledger, snapshot.version)
         };
         state.ledger.restore_sources(fourth.sources);
+        state.ledger.restore_taken(fifth.taken);
         state.latest = third.latest.unwrap_or(state.latest);
         state.directory.left_out = third.left_out;
         state.enrolments.index_issuers();

@@ -78,6 +78,13 @@ impl<'a> Mirror<'a> {
             gone = Some((identity, others));
         }
         let before = gone.as_ref().map(|(identity, others)| unpack(layout, identity, others));
+        if let (Some((identity, others)), Some(before), Some(new)) = (&gone, &before, new)
+            && pick(&places, new, before)? == *before
+        {
+            // An update of other columns touches no tuple.
+            by_identity.entry(identity.clone()).or_insert_with(|| (others.clone(), 0)).1 += 1;
+            return Ok(());
+        }
         before.iter().for_each(|it| self.tuples.remove(self.source, layout, it));
         if let Some(new) = new {
             let values = pick(&places, new, &before.unwrap_or_default())?;

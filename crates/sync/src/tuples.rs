@@ -1,5 +1,6 @@
 //! The tuples that a source's rows give. Each stands while any row gives it, until the latest of their ends.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::fmt;
@@ -57,6 +58,9 @@ pub(crate) struct End(i64);
 impl End {
     pub(crate) const NEVER: Self = Self(i64::MAX);
 
+    /// No row gives this. The tuple is to block, and not to grant, until it is next written or deleted.
+    pub(crate) const TOMBSTONE: Self = Self(i64::MAX - 1);
+
     pub(crate) fn at(time: Timestamp) -> Self {
         Self(time.as_millisecond())
     }
@@ -75,16 +79,28 @@ pub(crate) struct Changes {
     pub(crate) wanted: Vec<Wanted>,
     /// Those that are to stay, but to end sooner.
     pub(crate) shortened: HashSet<Key>,
+    /// And later.
+    pub(crate) lengthened: HashSet<Key>,
+    /// Those that the rows gave just so before. The store has each, unless an offboarding has taken it.
+    pub(crate) repeated: HashSet<Key>,
 }
 
 impl Changes {
     pub(crate) fn push(&mut self, key: Key, before: Option<End>, end: Option<End>) {
-        self.shortened.extend((end.is_some() && end < before).then(|| key.clone()));
+        match end.zip(before).map(|(end, before)| end.cmp(&before)) {
+            Some(Ordering::Less) => self.shortened.insert(key.clone()),
+            Some(Ordering::Greater) => self.lengthened.insert(key.clone()),
+            Some(Ordering::Equal) | None => false,
+        };
         self.wanted.push((key, end));
     }
 
     /// What one of them can do to access.
     pub(crate) fn effect_of(&self, (key, end): &Wanted, relations: &SourceRelations) -> Effect {
+        // An offboarding leaves every block, so writing one again adds none.
+        if self.repeated.contains(key) {
+            return Effect::Gives;
+        }
         Effect::of(relations, key, end.is_none() || self.shortened.contains(key))
     }
 }
@@ -226,15 +242,15 @@ impl Tuples {
         self.touched.as_ref().map_or(0, HashMap::len)
     }
 
-    /// What the rows since the last call add up to.
+    /// What the rows since the last call add up to. That includes each tuple that is as it was, since
+    /// only the store knows whether it still has that.
     pub(crate) fn take_changes(&mut self) -> Changes {
         let touched = self.touched.as_mut().map(std::mem::take).unwrap_or_default();
         let mut changes = Changes::default();
         for (key, before) in touched {
             let end = self.end_of(&key);
-            if end != before {
-                changes.push(key, before, end);
-            }
+            changes.repeated.extend((end.is_some() && end == before).then(|| key.clone()));
+            changes.push(key, before, end);
         }
         changes
     }

@@ -3,6 +3,8 @@
 mod confirmations;
 mod faults;
 mod feed;
+mod offboardings;
+mod parts;
 mod postgres;
 mod scene;
 

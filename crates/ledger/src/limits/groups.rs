@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 use inforce_index::{Edge, Id, Relation, View};
 use inforce_model::{Plan, Step};
 
-use crate::limits::usersets::{LineageError, NetChanges, steps_for};
+use crate::limits::usersets::{LineageError, NetChanges};
 use crate::reads::{from_user, spend};
 use crate::stores::{Label, Stores};
 use crate::{Ledger, Op};
@@ -26,7 +26,7 @@ const TUPLES_PER_STEP: usize = 8;
 impl Ledger {
     /// Holds everybody whom `changes` put in a plain group, and each group below one, to the limit.
     pub fn check_nesting(&self, changes: &[Op<'_>]) -> Result<(), LineageError> {
-        self.check_nesting_within(changes, steps_for(changes))
+        self.check_nesting_within(changes, self.steps_for(changes))
     }
 
     pub(crate) fn check_nesting_within(

@@ -23,6 +23,10 @@ const MAX_VISITS: u32 = 768;
 /// The reads that judging one request may take: few enough to take well under a second.
 const MAX_STEPS: usize = 1_000_000;
 
+/// The same for a feed, which cannot send less than a transaction: a ward of 3 million charts. So long a
+/// search runs beside the log.
+const FEED_STEPS: usize = 50_000_000;
+
 /// The same for a request that admission takes for a cheap one: about a millisecond.
 pub(crate) const FEW_STEPS: usize = 10_000;
 const FEW_STEPS_PER_CHANGE: usize = 64;
@@ -35,7 +39,7 @@ pub fn may_move_many(user: &str) -> bool {
     !user.starts_with("user:") || user.contains('#')
 }
 
-pub(crate) fn steps_for(changes: &[Op<'_>]) -> usize {
+fn steps_for(changes: &[Op<'_>]) -> usize {
     let is_costly = |op: &Op<'_>| match op {
         Op::WriteTuple { tuple, .. } => may_move_many(tuple.user),
         _ => false,
@@ -68,7 +72,11 @@ impl Ledger {
     /// Holds each object that `changes` give a new userset or link, and all under it, to the limits.
     /// No removal can break them afterwards, since the longest way up counts and not the shortest.
     pub fn check_lineage(&self, changes: &[Op<'_>]) -> Result<(), LineageError> {
-        self.check_lineage_within(changes, steps_for(changes))
+        self.check_lineage_within(changes, self.steps_for(changes))
+    }
+
+    pub(crate) fn steps_for(&self, changes: &[Op<'_>]) -> usize {
+        if self.are_feeds(changes) { FEED_STEPS } else { steps_for(changes) }
     }
 
     /// Whether that check and [the one of nesting](Self::check_nesting) have few tuples to read.

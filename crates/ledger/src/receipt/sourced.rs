@@ -1,34 +1,45 @@
-//! The offboardings that remove a tuple which its source still has, and so may bring back.
+//! The offboardings whose subject a source still has rows for, and may give its tuples back.
+
+use std::collections::BTreeMap;
 
 use inforce_api::{DEACTIVATED, Receipt, SourceName, Sourced};
-use inforce_index::{Edge, Relation, Space, View};
+use inforce_index::{Edge, Id, Relation, Space, View};
 
 use super::overlay::Overlay;
-use crate::reads::tuples_of;
-use crate::stores::Stores;
-use crate::stores::supply::relation_of;
 use crate::suspensions::covered;
-use crate::{Op, Sources};
+use crate::taken::{Rows, sourced_labels};
+use crate::{Op, Sources, Taken};
 
-/// Such a change is unverified, unless its subject is locked out, which no feed can undo.
+/// Such a change is unverified, unless a lock-out, which no feed can undo, keeps out all whom the rows
+/// let in. A lock-out follows no tuple, so it keeps out nobody whose check only passes through its subject.
 pub(super) fn find_sourced(
     [view, reverse]: [View<'_>; 2],
     after: &Overlay<'_>,
-    (stores, sources): (&Stores, &Sources),
-    changes: &[Op<'_>],
+    (sources, taken): (&Sources, &Taken),
+    (changes, unix_ms): (&[Op<'_>], u64),
     receipt: &mut Receipt,
 ) {
-    let deactivated = view.id(Space::Subject, DEACTIVATED).filter(|&it| after.is_suspended(it));
-    let owner = |tuple: Edge| {
-        let label = stores.labels.get(&tuple.to.0).filter(|it| it.can_grant)?;
-        sources.owner(&label.store, relation_of(&label.name))
+    let deactivated = after.known(Space::Subject, DEACTIVATED).filter(|&it| after.is_suspended(it));
+    let is_locked_out = |id: Id| {
+        after.is_suspended(id)
+            || deactivated.is_some_and(|it| after.contains(Edge::link(Relation::Groups, id, it)))
+    };
+    let stored = |id: Id| {
+        let sets = [(view, Relation::Objects), (reverse, Relation::Shares)].into_iter();
+        sets.flat_map(move |(view, set)| sourced_labels(view, (after.stores, sources), set, id))
     };
     for (change, op) in (0..).zip(changes) {
         let Op::RevokeAll { subject } = *op else { continue };
-        for id in covered(subject).filter_map(|it| view.id(Space::Subject, &it)) {
-            let Some(source) = tuples_of(id, view, reverse).find_map(owner) else { continue };
-            let is_deactivated = |it| after.contains(Edge::link(Relation::Groups, id, it));
-            let is_locked_out = after.is_suspended(id) || deactivated.is_some_and(is_deactivated);
+        let mut outlasted = BTreeMap::new();
+        for name in covered(subject) {
+            let is_out = after.known(Space::Subject, &name).is_some_and(is_locked_out);
+            let present = view.id(Space::Subject, &name).into_iter().flat_map(stored);
+            let all = present.map(|it| it.1).chain(taken.rows_of(&name, unix_ms));
+            for Rows { source, reach_others } in all {
+                *outlasted.entry(source).or_insert(true) &= is_out && !reach_others;
+            }
+        }
+        for (source, is_locked_out) in outlasted {
             receipt.unverified.extend((!is_locked_out).then_some(change));
             let sourced = |source| Sourced { change, source, is_locked_out };
             receipt.sourced.extend(SourceName::new(source).map(sourced));

@@ -313,7 +313,7 @@ impl Evidence<'_> {
 }
 
 /// Whether the provider has renamed or deleted whoever had `name`, or else has only deactivated her.
-pub(super) fn may_be_given_up(view: View<'_>, former: &FormerNames, name: &str) -> bool {
+pub(crate) fn may_be_given_up(view: View<'_>, former: &FormerNames, name: &str) -> bool {
     let lock = view.id(Space::Subject, DEACTIVATED);
     if lock.is_none() && !name.starts_with("group") {
         return false;

@@ -43,6 +43,7 @@ impl Ledger {
     /// The first of `changes` that its store cannot take, and why.
     pub(crate) fn first_unfit<'a>(&self, changes: &[Op<'a>]) -> Option<(Hazard, usize)> {
         let has_joins = changes.iter().any(|op| matches!(op, Op::Join { .. }));
+        let is_feeds = self.are_feeds(changes);
         let mut bytes = 0;
         let mut labels = KnownLabels::default();
         let mut rewrites = Rewrites::new(self, changes);
@@ -54,7 +55,9 @@ impl Ledger {
                 let label =
                     self.admits(tuple, model, condition, &mut labels).or_else(|hazard| {
                         let is_bare = tombstone && condition.is_none();
-                        self.label_of_former_name(tuple).filter(|_| is_bare).ok_or(hazard)
+                        let retimed = || self.label_to_retime(op).filter(|_| is_feeds);
+                        let label = self.label_of_former_name(tuple).filter(|_| is_bare);
+                        label.or_else(retimed).ok_or(hazard)
                     })?;
                 unless(self.stores.labels[&label.0].is_supplied, Hazard::Supplied)?;
                 unless(!tombstone && tuple.parse().is_err(), Hazard::MalformedTuple)?;
@@ -236,6 +239,21 @@ impl Ledger {
         let label = self.stores.home(self.index.view(), key)?.label;
         let is_needed = self.stores.missing_former_names().any(|it| it.labels[1] == label.0);
         (is_needed && tuple.user.object != tuple.object).then_some(label)
+    }
+
+    /// The label of a stored tuple that can deny, if `op` only moves its expiry, and that may take access
+    /// away. No model need admit that from a feed, which could neither keep the tuple nor delete it safely.
+    fn label_to_retime(&self, op: &Op<'_>) -> Option<Id> {
+        let Op::WriteTuple { tuple, expires_unix_ms, condition: None, tombstone: false, .. } = *op
+        else {
+            return None;
+        };
+        let view = self.index.view();
+        let edge = self.edge(tuple).filter(|&it| view.contains(it))?;
+        let label = &self.stores.labels[&edge.to.0];
+        let is_plain = !label.has_conditions && !view.contains(edge.tombstone());
+        let is_sooner = expires_unix_ms.unwrap_or(u64::MAX) < view.expiry(edge).unwrap_or(u64::MAX);
+        (is_plain && label.can_deny && (label.can_grant || !is_sooner)).then_some(edge.to)
     }
 
     /// Whether `op` would create something under an id that is in use.

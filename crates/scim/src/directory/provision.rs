@@ -102,6 +102,7 @@ impl Directory {
         }
         let is_new_name = before.is_none_or(|it| !access.is_same_name(it, &subject));
         if is_new_name {
+            access.leave_rows_behind(&subject, entry.unix_ms)?;
             self.adopt_spellings(id.kind, &subject, access)?;
         }
         // The stored `active` may be older than the ledger's state, and so lets nobody in.

@@ -196,11 +196,15 @@ impl State {
         let staged = self.staging.as_ref().and_then(|it| it.directory.as_ref());
         let provisioned = staged.filter(|_| matches!(judgement, Judgement::Provision { .. }));
         let people = provisioned.map(|it| self.new_people(it)).unwrap_or_default();
+        let taking = self.ledger.taking(Request::changes_of(encoded), at.position);
         let committed = self.ledger.with_new_people(people, |ledger| {
             ledger.commit_stage(at.position, unix_ms, &heading, ending, keep)
         });
         let (outcome, delta) = committed.map_err(io::Error::other)?;
         consequences.delta.merge(delta);
+        if outcome == Outcome::Applied {
+            self.ledger.note_taken(taking);
+        }
         if let Some((receipts, ledger)) = receipts.zip(fork) {
             receipts.begin_staged(at.position, unix_ms, encoded, self.fork_with(ledger));
         }

@@ -104,7 +104,9 @@ impl State {
         }
         let (request, left, changes) =
             Request::without_changes(encoded).map_err(|it| unreadable(committed, it))?;
-        if late.has_memberships || (has_tuples && self.repeats.follows(request.actor)) {
+        let follows_tuples =
+            self.repeats.follows(request.actor) || self.ledger.has_taken_from_sources();
+        if late.has_memberships || (has_tuples && follows_tuples) {
             let actor = request.actor.to_owned();
             let encoded = encoded.slice_ref(changes);
             let staging = self.staging.as_mut().expect("it has been committed");
@@ -146,5 +148,8 @@ impl State {
             self.directory.follow_late(&request.changes, of_root, &self.ledger);
         }
         self.repeats.note(request, committed, &self.ledger);
+        if !self.mode.held {
+            self.ledger.forget_taken(&request.changes, committed);
+        }
     }
 }

@@ -4,6 +4,7 @@ mod bounds;
 mod expiries;
 mod providers;
 mod rules;
+mod sources;
 mod starving;
 mod upgrades;
 

@@ -135,7 +135,7 @@ fn of_sourced(Sourced { source, is_locked_out, .. }: &Sourced) -> String {
     let advice = if *is_locked_out {
         "the lock-out outlasts that"
     } else {
-        "delete the rows, or suspend it"
+        "delete the rows, or suspend it and all who get access through it"
     };
     format!(
         "the source {} still has its tuples, and will bring them back: {advice}",

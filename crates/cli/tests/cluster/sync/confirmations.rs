@@ -377,8 +377,7 @@ async fn known_issue_a_wait_that_names_no_server_goes_by_a_replaced_primary() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
-#[should_panic(expected = "it outlasts its row's expiry")]
-async fn known_issue_a_refused_tuple_that_grants_and_denies_keeps_its_old_expiry() {
+async fn a_tuple_that_grants_and_denies_takes_a_new_expiry_whatever_the_model_admits() {
     let scene = Scene::start(0).await;
     let cluster = &scene.cluster;
     let mut model: Value =
