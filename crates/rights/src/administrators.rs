@@ -393,9 +393,7 @@ impl Administrators {
             // A misspelt name is an error: its sender must not believe that someone is locked out.
             RightsChange::Dismiss { name } => {
                 self.rights.remove(name).ok_or_else(|| no_such("administrator"))?;
-                self.lost_tokens.remove(name);
-                self.former_tokens.remove(name);
-                self.tokens.retain(|_, it| it.to != *name && !it.issuers.contains(name));
+                self.end_tokens_of(name);
             }
             RightsChange::RevokeToken { name, id } => {
                 let is_known = match self.tokens.get(id) {
@@ -409,6 +407,13 @@ impl Administrators {
             }
         }
         Ok(())
+    }
+
+    /// Ends for good the tokens that the person who was the administrator `name` has held or seen.
+    pub fn end_tokens_of(&mut self, name: &Name) {
+        self.lost_tokens.remove(name);
+        self.former_tokens.remove(name);
+        self.tokens.retain(|_, it| it.to != *name && !it.issuers.contains(name));
     }
 
     /// Forgets that the provider `name` had the token `id`, and says whether that was known.

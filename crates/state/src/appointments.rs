@@ -1,9 +1,10 @@
 //! Ties administrators to the directory's users, and keeps a provider's deactivations coming.
 
 use std::cell::LazyCell;
+use std::sync::Arc;
 
 use inforce_api::{Administration, DEACTIVATED, InDirectory, Name, Rights, RightsChange};
-use inforce_ledger::{Op, Request, also_covered};
+use inforce_ledger::{Edition, Op, Request, also_covered};
 use inforce_rights::{Act, Actor, Credential, Refusal};
 
 use super::State;
@@ -105,13 +106,26 @@ impl State {
     pub(super) fn note_appointment(&mut self, action: &Administration) {
         if let Some(Appointment { name, rights, stated }) = Appointment::of(action) {
             if let Some(stated) = stated {
-                self.directory.state(name, stated);
+                self.restate(name, stated);
             } else if !rights.provision && self.directory.is_sole_sender(name) {
                 self.directory.dismiss(name);
             }
             self.match_administrator(name);
         } else if let Administration::Rights(RightsChange::Dismiss { name }) = action {
             self.directory.dismiss(name);
+        }
+    }
+
+    /// Records who the administrator `name` is. Her tokens were handed to a person, and not to a name. So
+    /// they end if the name passes to another user, or if it leaves a user who is locked out or gone.
+    fn restate(&mut self, name: &Name, stated: &InDirectory) {
+        let was = self.directory.user_behind(name);
+        let was_locked_out = self.directory.locks_out(name, |it| self.ledger.locks_out(it));
+        self.directory.state(name, stated);
+        let is = self.directory.user_behind(name);
+        let has_passed = was.is_some() && is != was && (is.is_some() || was_locked_out);
+        if has_passed && self.ledger.edition() >= Edition::Fifth {
+            Arc::make_mut(&mut self.administrators).end_tokens_of(name);
         }
     }
 

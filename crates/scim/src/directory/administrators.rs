@@ -55,6 +55,15 @@ impl Directory {
         matches!(self.stated(name), Some(Stated::User(_) | Stated::Matched(_)))
     }
 
+    /// The user to whom the administrator `name` is tied, even if deleted, or who alone has that name.
+    pub fn user_behind(&self, name: &str) -> Option<Id> {
+        match self.stated(name) {
+            Some(&(Stated::User(id) | Stated::Matched(id))) => Some(id),
+            Some(Stated::Outside | Stated::Lost) => None,
+            None => Some(self.user(self.only_user_called(name)?)?.0),
+        }
+    }
+
     /// Who the administrator `name` is, unless she is unidentified or her user has been deleted.
     pub fn identify(&self, name: &str) -> Option<InDirectory> {
         let stated = self.stated(name);

@@ -492,3 +492,37 @@ fn a_thief_who_replaces_a_providers_last_token_with_a_puppets_is_out_once_it_is_
         assert_eq!(node.write(&puppet, &sender.name, json!([])), expected);
     }
 }
+
+#[test]
+fn an_administrators_tokens_end_when_her_name_is_appointed_as_somebody_else() {
+    let root = Actor::root();
+    for (way, now, do_they_end) in [
+        ("deleted", json!({"user": "omar"}), true),
+        ("deleted", json!("outside"), true),
+        ("deactivated", json!({"user": "omar"}), true),
+        ("deactivated", json!("outside"), true),
+        ("active", json!({"user": "omar"}), true),
+        ("active", json!({"user": "maria"}), false),
+        ("active", json!("outside"), false),
+    ] {
+        let mut node = Node::new();
+        let deactivation = node.hire(json!({"userName": "maria"}));
+        node.hire(json!({"userName": "omar"}));
+        assert_eq!(node.identify(&root, "office", json!({"user": "maria"})), APPLIED);
+        assert_eq!(node.identify(&root, "backups", json!("outside")), APPLIED);
+        let hers = node.issue(&root, "office").unwrap();
+        let issued = node.issue(&hers, "backups").unwrap();
+        match way {
+            "deleted" => assert!(node.provision(&Operation::Delete(id_of(&deactivation)))),
+            "deactivated" => assert!(node.provision(&deactivation)),
+            _ => {}
+        }
+        assert_eq!(node.identify(&root, "office", now.clone()), APPLIED);
+        for token in [hers, issued] {
+            let id = node.state.ledger.position().to_string();
+            assert_eq!(node.write(&token, &id, json!([])).is_err(), do_they_end, "{way}, {now}");
+        }
+        let new = node.issue(&root, "office").unwrap();
+        assert!(node.has_rights(&new));
+    }
+}
