@@ -1,6 +1,6 @@
 # A source's refused tuple kept its old expiry
 
-State: **open** in part. What remains concerns only a tuple that both grants and denies.
+State: mended.
 
 **How it showed.** Under a model that did not admit a tuple, its row's expiry was moved into the past. The wait succeeded, with a bad row. After a rollback of the model, the tuple allowed until the feed's next retry.
 
@@ -12,6 +12,6 @@ State: **open** in part. What remains concerns only a tuple that both grants and
 
 **Cost.** The tuple is missing until a retry writes it.
 
-**What remains.** A tuple that can also deny stays until the first retry after its end, which is up to a minute later if the feed runs and has few refused tuples. Meanwhile it counts as a bad row, in every wait's reply.
-It has no safe side: to delete it lifts a block early, and to keep it grants late. A retry at the very moment of its end would only shorten that, and not while the feed is down. To withhold the confirmation would let one bad row hold up every revocation.
-The nodes would have to take a shorter expiry for a tuple that they would refuse as a new one. `known_issue_a_refused_tuple_that_grants_and_denies_keeps_its_old_expiry` shows it.
+**A tuple that can also deny** stayed until the first retry after its end, in release 0.4. It has no safe side: to delete it lifts a block early, and to keep it grants late. A block whose lengthening was refused likewise ended early.
+From the fifth edition on, the nodes take from a feed a new expiry for a stored tuple that can deny, whatever the model admits, if that may take access away. `a_tuple_that_grants_and_denies_takes_a_new_expiry_whatever_the_model_admits` shows it.
+A refusal for lack of room is as it was. Such a tuple is a bad row that can deny.
