@@ -252,17 +252,20 @@ impl Refusal {
             }
             (None, InvalidTuple | Conflict | NoRoom | BadRequest) => {
                 let mut writes = changes.iter().filter(is_write);
-                (Some(writes.next()?).filter(|_| writes.next().is_none()), detail.as_str())
+                (Some(writes.next()?).filter(|_| writes.next().is_none()), detail.clone())
             }
             _ => return None,
         };
-        Some(Self { kind: *kind, cause: cause.to_owned(), culprit: culprit.map(|it| it.0.clone()) })
+        Some(Self { kind: *kind, cause, culprit: culprit.map(|it| it.0.clone()) })
     }
 }
 
 /// The index of the change with which the words of a refusal begin, and the rest of them.
-fn named_change(detail: &str) -> Option<(usize, &str)> {
+fn named_change(detail: &str) -> Option<(usize, String)> {
     let rest = detail.strip_prefix("change ")?;
     let (index, cause) = rest.split_at(rest.find(|it: char| !it.is_ascii_digit())?);
-    Some((index.parse().ok()?, cause.strip_prefix(": ").unwrap_or(detail)))
+    Some((
+        index.parse().ok()?,
+        cause.strip_prefix(": ").map_or_else(|| format!("it{cause}"), str::to_owned),
+    ))
 }

@@ -145,6 +145,7 @@ async fn tuples_that_grant_and_deny_are_tombstones_while_they_change_in_parts() 
     let scene = Scene::start(0).await;
     let _feed = with_hidden_groups(&scene, |model| {
         let named = |relation| json!({"computedUserset": {"relation": relation}});
+        model["type_definitions"][1]["relations"]["staff"] = named("team");
         model["type_definitions"][1]["relations"]["inspector"] =
             json!({"difference": {"base": named("visitor"), "subtract": named("team")}});
     })
