@@ -45,3 +45,5 @@ Taking a request unjudged once its steps ran out was the first idea. But whoever
 ## What is left
 
 A refused write is missing from the end state. If it was a block, or a chart's new link, the rest of its transaction may let somebody in. Holding back the changes on the same object was considered. It would miss a row that is bad before it has a tuple, and a block that counts on another object. The wait fails instead.
+
+The first test of the tombstones found none. Its relation was only subtracted, and so could not grant: the feed had rightly written the new block and then deleted the old.
