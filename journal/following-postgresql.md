@@ -2,7 +2,7 @@
 
 **Decision.** A feed claims its source in the log, and each of its requests carries that claim and an LSN. It begins every run by comparing the store with the tables, and streams from a temporary copy of its slot. A wait for a commit is answered by the feed, through a question that a node puts to it, and adds nothing to the log.
 
-**Status: stands.**
+**Status: stands.** Since 0.5 [a wait is a verdict](a-wait-is-a-verdict.md), and the cursor [has a history](never-going-back.md).
 
 ## The problem
 
@@ -102,5 +102,4 @@ Reading the table took 4.3 s of the copy, and writing 10.8 s. The two do not ove
 - A start without a full read, for a feed that has only lost its connection.
 - Partitioned tables, whose partitions come and go with no word in the stream.
 - A new slot cannot be made while a commit waits for the feed, so a failover needs an operator if transactions opt in. Release 17 can keep slots through a failover, which we have not tried.
-- [A wait that names no server](bugs/wait_goes_by_another_servers_lsn.md).
 - CI runs release 15. The tests in `confirmations.rs` have passed once on 14 and on 18. Sources are not in the oracle or the fuzzer.

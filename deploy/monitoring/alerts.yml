@@ -92,11 +92,18 @@ groups:
           summary: "A feed is silent or behind, so revocations in its database are not in force."
           runbook: a-source-is-behind
 
+      - alert: InforceSourceDiverged
+        expr: max(inforce_sources_diverged) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A source's database lacks commits that have been in force, so its feed gives no access."
+          runbook: a-source-has-diverged
+
       - alert: InforceSourceBadRows
         expr: max(inforce_source_bad_rows) > 0
         labels: {severity: warning}
         annotations:
-          summary: "Some rows of a source give no tuple. If one is a block, it blocks nobody."
+          summary: "Some rows of a source give no tuple. If one is a block, it blocks nobody, and waits fail."
           runbook: a-source-is-behind
 
       - alert: InforceSessionLeftOpen

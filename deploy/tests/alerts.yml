@@ -310,6 +310,18 @@ tests:
           - {labels: '{alertname="InforceSourceBehind"}', value: 1}
           - {labels: '{alertname="InforceSourceBadRows"}', value: 1}
 
+  - name: a failover loses a revocation
+    interval: 1m
+    input_series:
+      - {series: inforce_sources_diverged, values: 0x7 1x12}
+    promql_expr_test:
+      - expr: *sources
+        eval_time: 5m
+        exp_samples: []
+      - expr: *sources
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="InforceSourceDiverged"}', value: 1}]
+
   - name: the state grows past three quarters of its ceiling
     interval: 1m
     input_series:

@@ -11,6 +11,7 @@ default, which is the file records.db, so each check then brings its chart's war
 import json
 import os
 from collections.abc import Iterator
+from contextlib import contextmanager
 
 import inforce
 from flask import Flask, Response, abort, g, request
@@ -69,15 +70,15 @@ def links(chart: Chart) -> dict[str, str]:
     return {} if is_followed else {"ward": f"ward:{chart.ward}"}
 
 
-def put_in_force() -> None:
-    """Returns once all that has committed is in force on every server."""
-    if is_followed:
-        with database.connect() as connection:
-            lsn = connection.exec_driver_sql(
-                "SELECT pg_current_wal_insert_lsn() || '@'"
-                " || extract(epoch FROM pg_postmaster_start_time())"
-            ).scalar()
-        admin.wait_for_commit("charts", lsn)
+@contextmanager
+def in_force() -> Iterator[Session]:
+    """A transaction. The block ends once its commit is in force on every server."""
+    with Session(database) as session, session.begin():
+        yield session
+        if not is_followed:
+            return
+        server = session.connection().exec_driver_sql(inforce.NAME_THE_SERVER).scalar_one()
+    admin.wait_for_commit("charts", server)
 
 
 @app.get("/charts")
@@ -138,22 +139,21 @@ def admit() -> ResponseReturnValue:
     ward = number(request.form.get("ward", type=int))
     if not g.ehr.check(user(), "nurse", f"ward:{ward}"):
         abort(403)
-    with Session(database) as session:
+    with in_force() as session:
         session.add(chart := Chart(patient=text(request.form["patient"]), ward=ward))
-        session.commit()
+        session.flush()
         shown = chart.shown()
-    put_in_force()
     return shown, 201
 
 
 @app.put("/charts/<int:id>/ward")
 def transfer(id: int) -> ResponseReturnValue:
     move = update(Chart).values(ward=number(request.form.get("ward", type=int)))
-    with database.begin() as transaction:
+    with in_force() as session:
+        transaction = session.connection()
         moved = transaction.execute(move.where(Chart.id == number(id), permitted("can_move")))
-    if not moved.rowcount:
-        abort(403)
-    put_in_force()
+        if not moved.rowcount:
+            abort(403)
     return "", 204
 
 

@@ -33,7 +33,7 @@ def ask(fake, database_url, monkeypatch):
     monkeypatch.setenv("INFORCE_TOKEN", "unused")
     wards = set()
 
-    def feed(source, lsn):
+    def feed(source, server):
         """The fake follows no database, so this writes what the feed would have."""
         with app["database"].connect() as connection:
             rows = connection.exec_driver_sql("SELECT ward, id FROM charts")

@@ -39,6 +39,7 @@ class Scene:
         self.cluster, self.home = cluster, home
         self.node = http.client.HTTPConnection(urlsplit(cluster.urls[0]).netloc)
         self.database = psycopg.connect(host=home, user="postgres", autocommit=True)
+        self.server = self.value("SELECT extract(epoch FROM pg_postmaster_start_time())::text")
         self.database.execute("CREATE TABLE shifts (id serial PRIMARY KEY, nurse text, ward int)")
         for store in ("ehr", "plain"):
             cluster.write({"op": "create_store", "name": store})
@@ -55,8 +56,8 @@ class Scene:
         with self.node.getresponse() as reply:
             return bool(reply.read()) and reply.status == 200
 
-    def wait(self, lsn: str | None = None) -> None:
-        while not self.post("/v1/sources/wait", {"source": "rota", "lsn": lsn}):
+    def wait(self) -> None:
+        while not self.post("/v1/sources/wait", {"source": "rota", "server": self.server}):
             time.sleep(0.01)
 
     def value(self, query: Any) -> Any:
@@ -79,9 +80,9 @@ def commit(scene: Scene, rows: int) -> None:
         row = f"INSERT INTO shifts (nurse, ward) VALUES ('{mode}{nth}', 4)"
         scene.database.execute(f"SET LOCAL synchronous_commit = {mode}; {row}")
 
-    def by_lsn(nth: int) -> None:
+    def awaited(nth: int) -> None:
         insert(-nth - 1, "local")
-        scene.wait(scene.value("SELECT pg_current_wal_insert_lsn()::text"))
+        scene.wait()
 
     def write(nth: int) -> None:
         assert scene.post("/v1/changes", {"id": uuid.uuid4().hex, "changes": [tuple_of(nth, 4)]})
@@ -89,7 +90,7 @@ def commit(scene: Scene, rows: int) -> None:
     ways: dict[str, Any] = {
         "a plain write": write,
         "a commit alone": lambda nth: insert(nth, "local"),
-        "a commit and its LSN": by_lsn,
+        "a commit and its wait": awaited,
         "remote_apply": lambda nth: insert(nth, "remote_apply"),
     }
     times: dict[str, list[float]] = {way: [] for way in ways}
@@ -118,7 +119,7 @@ def stream(scene: Scene, rate: int) -> None:
     with scene.following(), started(["pgbench", "-h", scene.home, "-f", script, *flags]) as load:
         while load.poll() is None:
             began = time.perf_counter()
-            scene.wait(scene.value("SELECT pg_current_wal_insert_lsn()::text"))
+            scene.wait()
             waits.append(1e3 * (time.perf_counter() - began))
             time.sleep(0.02)
         scene.wait()

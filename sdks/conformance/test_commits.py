@@ -26,20 +26,23 @@ def test_a_wait_for_a_commit_ends_with_the_answer_of_its_feed(sdk, cluster, ana)
     # Nothing listens at the first.
     urls = f"http://127.0.0.1:2,{cluster.urls[0]}"
 
-    def wait(lsn):
+    def wait(server, **more):
         report = {"source": ana, "claim": claimed["position"], "bad_rows": 2}
         headers = {"Authorization": f"Bearer {cluster.token}"}
         with ThreadPoolExecutor() as pool:
-            waiting = pool.submit(sdk.ask, "commit", cluster.token, urls, ana, lsn)
+            waiting = pool.submit(sdk.ask, "commit", cluster.token, urls, ana, server)
             while not waiting.done():
                 body = json.dumps(report).encode()
                 status, _, question = fetch(f"{cluster.urls[0]}/v1/sources/reports", headers, body)
                 if status == 200:
                     answer = {"round": json.loads(question)["round"], "in_force": in_force}
-                    report["answer"] = answer
+                    report["answer"] = answer | {"server": "1.000000"} | more
             return waiting.result()
 
-    assert wait("1/A0") == wait("") == f"1/A0 {claimed['token']} 2"
-    assert wait("1/A1") == "not_applied conflict"
-    assert sdk.ask("commit", cluster.token, urls, "none", "") == "unknown not_found"
-    assert sdk.ask("commit", cluster.token, "fake", ana, "") == "not_applied not_found"
+    for right in ("1.000000", "1/A0@1.000000", "any_server"):
+        assert wait(right) == f"1/A0 {claimed['token']} 2"
+    assert wait("2.000000") == wait("1/A1@1.000000") == "not_applied conflict"
+    assert wait("1/A0") == wait("") == "unknown bad_request"
+    assert wait("1.000000", gaps=[{"detail": "a partition"}]) == "unknown precondition_failed"
+    assert sdk.ask("commit", cluster.token, urls, "none", "1.000000") == "unknown not_found"
+    assert sdk.ask("commit", cluster.token, "fake", ana, "1.000000") == "not_applied not_found"

@@ -180,7 +180,14 @@ pub enum Change {
     },
     /// Says that the rest of the request takes the source's tuples to this `lsn` of its database. The
     /// request is refused unless `claim` is the position of the newest claim, and no later `lsn` has come.
-    AdvanceSource { source: SourceName, claim: Position, lsn: Lsn },
+    /// A `mark` says where that is in the database's history. It is kept until the next, under any claim.
+    AdvanceSource {
+        source: SourceName,
+        claim: Position,
+        lsn: Lsn,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        mark: Option<Name>,
+    },
     /// Ends a source. Its tuples stay, and are anybody's again. This must be the only change.
     DropSource { source: SourceName },
 }
@@ -289,6 +296,7 @@ struct Fields {
     mapping: Option<Name>,
     claim: Option<Position>,
     lsn: Option<Lsn>,
+    mark: Option<Name>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -396,7 +404,7 @@ impl TryFrom<Fields> for Change {
             Op::OpenStore => take!(OpenStore { store }),
             Op::AddPeople => take!(AddPeople { users }),
             Op::ClaimSource => take!(ClaimSource { source, store, relations; mapping }),
-            Op::AdvanceSource => take!(AdvanceSource { source, claim, lsn }),
+            Op::AdvanceSource => take!(AdvanceSource { source, claim, lsn; mark }),
             Op::DropSource => take!(DropSource { source }),
         };
         match fields.left_over() {

@@ -91,9 +91,9 @@ pub use roster::{Drain, Progress};
 pub use server_scopes::{MAX_STORES_IN_SCOPE, ScopeRequest, ScopeSpec, ScopeStatus};
 pub use size::{CeilingRequest, StateSize};
 pub use sources::{
-    BadLsn, BadServerLsn, CommitInForce, CommitWait, FeedAnswer, FeedQuestion, FeedReport, Lsn,
-    MAX_SOURCE_RELATIONS, ServerLsn, ServerRun, SourceList, SourceQuery, SourceRelations,
-    SourceStatus, SourceTuplesQuery,
+    BadLsn, CommitInForce, CommitWait, Commits, Divergence, FeedAnswer, FeedQuestion, FeedReport,
+    Gap, Lsn, MAX_SOURCE_RELATIONS, NAME_THE_SERVER, NoServer, ServerRun, SourceList, SourceQuery,
+    SourceRelations, SourceStatus, SourceTuplesQuery,
 };
 pub use status::{
     CacheState, CacheStatus, Delay, LeaseLengths, NodeState, NodeStatus, Outage, RelayState,

@@ -75,73 +75,93 @@ impl fmt::Display for Lsn {
 #[schema(value_type = String, pattern = r"^[0-9]{1,12}\.[0-9]{6}$")]
 pub struct ServerRun(u64);
 
-/// A place in the log of one server, such as `16/B374D848@1767225600.123456`. With no server, it is
-/// taken for a place in the log of whichever one the feed follows.
+/// What an application runs inside a transaction, to wait for its commit afterwards. It names the server,
+/// and sees to it that no crash of that server can lose the commit.
+pub const NAME_THE_SERVER: &str = "SELECT extract(epoch FROM pg_postmaster_start_time())::text FROM \
+    set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'local'), true)";
+
+const ANY_SERVER: &str = "any_server";
+
+/// Which commits a wait is for. After a failover or a restore, another server gives the same LSNs to
+/// other commits, so an LSN alone says nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct ServerLsn {
-    /// The place.
-    pub lsn: Lsn,
-    /// After a failover or a restore, another server gives the same places to other commits.
-    pub server: Option<ServerRun>,
+pub enum Commits {
+    /// All that this server has committed, as in `1767225600.123456`.
+    Of(ServerRun),
+    /// Those before this place in its log, as in `16/B374D848@1767225600.123456`.
+    Before(Lsn, ServerRun),
+    /// `any_server`: all of whichever server the feed follows. That confirms no commit in particular.
+    OfAnyServer,
 }
 
-/// A text that is no [`ServerLsn`], or no [`ServerRun`].
+/// A text that is no [`Commits`], or no [`ServerRun`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "an LSN and its server are spelled like 16/B374D848@1767225600.123456, as `SELECT \
-     pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time())` gives them"
+    "a wait must name its server, like 1767225600.123456. Inside the transaction, run `{NAME_THE_SERVER}`"
 )]
-pub struct BadServerLsn;
+pub struct NoServer;
 
 impl FromStr for ServerRun {
-    type Err = BadServerLsn;
+    type Err = NoServer;
 
-    fn from_str(text: &str) -> Result<Self, BadServerLsn> {
-        let (seconds, micros) = text.split_once('.').ok_or(BadServerLsn)?;
+    fn from_str(text: &str) -> Result<Self, NoServer> {
+        let (seconds, micros) = text.split_once('.').ok_or(NoServer)?;
         let digits = [seconds, micros].concat();
         let is_plain = (1..=12).contains(&seconds.len())
             && micros.len() == 6
             && digits.bytes().all(|it| it.is_ascii_digit());
-        digits.parse().ok().filter(|_| is_plain).map(Self).ok_or(BadServerLsn)
+        digits.parse().ok().filter(|_| is_plain).map(Self).ok_or(NoServer)
     }
 }
 
 impl TryFrom<String> for ServerRun {
-    type Error = BadServerLsn;
+    type Error = NoServer;
 
-    fn try_from(text: String) -> Result<Self, BadServerLsn> {
+    fn try_from(text: String) -> Result<Self, NoServer> {
         text.parse()
     }
 }
 
 impl From<ServerRun> for String {
-    fn from(ServerRun(micros): ServerRun) -> Self {
-        format!("{}.{:06}", micros / 1_000_000, micros % 1_000_000)
+    fn from(server: ServerRun) -> Self {
+        server.to_string()
     }
 }
 
-impl FromStr for ServerLsn {
-    type Err = BadServerLsn;
-
-    fn from_str(text: &str) -> Result<Self, BadServerLsn> {
-        let (lsn, server) = text.split_once('@').unzip();
-        let lsn = lsn.unwrap_or(text).parse().map_err(|BadLsn| BadServerLsn)?;
-        Ok(Self { lsn, server: server.map(str::parse).transpose()? })
+impl fmt::Display for ServerRun {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{:06}", self.0 / 1_000_000, self.0 % 1_000_000)
     }
 }
 
-impl TryFrom<String> for ServerLsn {
-    type Error = BadServerLsn;
+impl FromStr for Commits {
+    type Err = NoServer;
 
-    fn try_from(text: String) -> Result<Self, BadServerLsn> {
+    fn from_str(text: &str) -> Result<Self, NoServer> {
+        Ok(match text.split_once('@') {
+            Some((lsn, server)) => Self::Before(lsn.parse().or(Err(NoServer))?, server.parse()?),
+            None if text == ANY_SERVER => Self::OfAnyServer,
+            None => Self::Of(text.parse()?),
+        })
+    }
+}
+
+impl TryFrom<String> for Commits {
+    type Error = NoServer;
+
+    fn try_from(text: String) -> Result<Self, NoServer> {
         text.parse()
     }
 }
 
-impl From<ServerLsn> for String {
-    fn from(ServerLsn { lsn, server }: ServerLsn) -> Self {
-        server.map_or_else(|| lsn.to_string(), |it| format!("{lsn}@{}", Self::from(it)))
+impl From<Commits> for String {
+    fn from(commits: Commits) -> Self {
+        match commits {
+            Commits::Of(server) => server.to_string(),
+            Commits::Before(lsn, server) => format!("{lsn}@{server}"),
+            Commits::OfAnyServer => ANY_SERVER.to_owned(),
+        }
     }
 }
 
@@ -167,6 +187,26 @@ pub struct SourceStatus {
     pub lag_ms: u64,
     /// The rows that give no tuple although they should. The feed's log names them.
     pub bad_rows: u64,
+    /// Where its tuples are in the database's history, as a feed spells that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mark: Option<Name>,
+    /// Whether the cluster takes a mark, which it does once every node and relay runs release 0.5.
+    #[serde(default)]
+    pub keeps_marks: bool,
+    /// It is there while the feed's server lacks some of that history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub divergence: Option<Divergence>,
+}
+
+/// A feed's server lacks commits that have been in force, so the feed only takes access away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Divergence {
+    /// That server.
+    pub server: ServerRun,
+    /// The changes that could let somebody in, and are not applied.
+    pub held_back: u64,
+    /// An `advance_source` with this mark accepts the server's history.
+    pub mark: Name,
 }
 
 /// `GET /v1/sources`.
@@ -214,15 +254,16 @@ pub struct SourceRelations {
 pub struct CommitWait {
     /// The source's name.
     pub source: SourceName,
-    /// What `SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time())`
-    /// gave after the commit, on the same connection. Without it, the wait is for all that the feed's
-    /// server had committed before the call.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// What this gave inside the transaction: `SELECT extract(epoch FROM pg_postmaster_start_time())::text
+    /// FROM set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'local'), true)`.
+    /// An LSN from after the commit and an `@` may come before it. A wait without it is refused. With
+    /// `any_server`, it goes by whichever server the feed follows, and confirms no commit in particular.
+    #[serde(default, alias = "lsn", skip_serializing_if = "Option::is_none")]
     #[schema(
-        value_type = Option<String>,
-        pattern = r"^[0-9A-Fa-f]{1,8}/[0-9A-Fa-f]{1,8}(@[0-9]{1,12}\.[0-9]{6})?$"
+        value_type = String,
+        pattern = r"^(any_server|([0-9A-Fa-f]{1,8}/[0-9A-Fa-f]{1,8}@)?[0-9]{1,12}\.[0-9]{6})$"
     )]
-    pub lsn: Option<ServerLsn>,
+    pub server: Option<Commits>,
 }
 
 /// Every commit up to `lsn` is in force.
@@ -233,7 +274,8 @@ pub struct CommitInForce {
     /// What a check can demand with `at_least`.
     #[schema(value_type = String)]
     pub token: Token,
-    /// The source's rows that give no tuple although they should, whichever commit wrote them.
+    /// The source's rows that give no tuple although they should, whichever commit wrote them. None
+    /// of them could have kept anybody out, or the wait would have failed.
     pub bad_rows: u64,
 }
 
@@ -251,10 +293,13 @@ pub struct FeedReport {
     pub bad_rows: u64,
     /// The answer to the question in this node's last reply.
     pub answer: Option<FeedAnswer>,
+    /// It is there while the feed holds back what gives access.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub divergence: Option<Divergence>,
 }
 
 /// What a feed has found since it was asked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct FeedAnswer {
     /// That of the question.
@@ -263,6 +308,22 @@ pub struct FeedAnswer {
     pub in_force: CommitInForce,
     /// The one whose log that is. Without it, no wait that names a server succeeds.
     pub server: Option<ServerRun>,
+    /// Whether that server has recovered from a crash since it started, and so lost what it had not flushed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_recovered: bool,
+    /// What is not in force all the same.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<Gap>,
+}
+
+/// Something in a source's tables that its store lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Gap {
+    /// If it is only a tuple of this `type#relation`, it fails a wait only if those can keep somebody out.
+    pub relation: Option<Name>,
+    /// What it is, and what to do about it.
+    pub detail: String,
 }
 
 /// A node's reply to a report.
@@ -288,12 +349,12 @@ mod tests {
     }
 
     #[test]
-    fn an_lsn_may_name_its_server() {
-        for right in ["1/A0", "1/A0@1767225600.000450", "1/A0@999999999999.999999"] {
-            assert_eq!(String::from(right.parse::<ServerLsn>().unwrap()), right);
+    fn a_wait_names_its_server() {
+        for right in ["any_server", "1767225600.000450", "1/A0@999999999999.999999"] {
+            assert_eq!(String::from(right.parse::<Commits>().unwrap()), right);
         }
-        for wrong in ["@1.000000", "1/1@", "1/1@1", "1/1@1.5", "1/1@+1.000000", "1/1@.000000"] {
-            assert_eq!(wrong.parse::<ServerLsn>(), Err(BadServerLsn), "{wrong}");
+        for wrong in ["1/A0", "@1.000000", "1/1@", "1/1@1", "1.5", "1/1@+1.000000", "1/1@.000000"] {
+            assert_eq!(wrong.parse::<Commits>(), Err(NoServer), "{wrong}");
         }
     }
 }

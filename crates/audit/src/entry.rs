@@ -189,6 +189,7 @@ fn weight_of_change(op: &Op<'_>) -> usize {
         Op::Source { source, op: SourceOp::Claim { store, relations, mapping } } => {
             weight(relations.iter().chain([source, store]).chain(mapping).copied())
         }
+        Op::Source { source, op: SourceOp::MarkedAdvance { mark, .. } } => weight([*source, mark]),
         Op::WriteModel { definition, .. } => weight([*definition]),
         Op::WriteTuple { tuple, condition: Some((name, context)), .. } => {
             weight([tuple.store, tuple.user, tuple.relation, tuple.object, name, context])
@@ -308,7 +309,12 @@ fn change(op: &Op<'_>, created: Option<&Ulid>) -> Change {
             }
         }
         Op::Source { source, op: SourceOp::Advance { claim, lsn } } => {
-            Change::AdvanceSource { source: valid(source), claim, lsn: inforce_api::Lsn(lsn) }
+            let lsn = inforce_api::Lsn(lsn);
+            Change::AdvanceSource { source: valid(source), claim, lsn, mark: None }
+        }
+        Op::Source { source, op: SourceOp::MarkedAdvance { claim, lsn, mark } } => {
+            let lsn = inforce_api::Lsn(lsn);
+            Change::AdvanceSource { source: valid(source), claim, lsn, mark: Some(name(mark)) }
         }
         Op::Source { source, op: SourceOp::Drop } => Change::DropSource { source: valid(source) },
         Op::DeleteStore { store } => Change::DeleteStore { store: valid(store) },

@@ -435,8 +435,11 @@ impl<'a> From<&'a Change> for Op<'a> {
                 let mapping = mapping.as_deref();
                 Self::Source { source, op: SourceOp::Claim { store, relations, mapping } }
             }
-            &Change::AdvanceSource { ref source, claim, lsn } => {
+            &Change::AdvanceSource { ref source, claim, lsn, mark: None } => {
                 Self::Source { source, op: SourceOp::Advance { claim, lsn: lsn.0 } }
+            }
+            &Change::AdvanceSource { ref source, claim, lsn, mark: Some(ref mark) } => {
+                Self::Source { source, op: SourceOp::MarkedAdvance { claim, lsn: lsn.0, mark } }
             }
             Change::DropSource { source } => Self::Source { source, op: SourceOp::Drop },
             Change::DeleteStore { store } => Self::DeleteStore { store },

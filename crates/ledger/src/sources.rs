@@ -29,6 +29,14 @@ pub enum SourceOp<'a> {
     Claim { store: &'a str, relations: Vec<&'a str>, mapping: Option<&'a str> },
     Advance { claim: Position, lsn: u64 },
     Drop,
+    MarkedAdvance { claim: Position, lsn: u64, mark: &'a str },
+}
+
+impl SourceOp<'_> {
+    /// Whether a request that starts with it is a feed's.
+    pub fn is_advance(&self) -> bool {
+        matches!(self, Self::Advance { .. } | Self::MarkedAdvance { .. })
+    }
 }
 
 /// Every source, by name. Clones are cheap.
@@ -48,6 +56,9 @@ pub struct Source {
     pub claim: Position,
     /// The last advance under that.
     pub lsn: Option<u64>,
+    /// Where its tuples are in the database's history, as a feed spells that. A snapshot has it apart.
+    #[serde(skip)]
+    pub mark: Option<Arc<str>>,
 }
 
 impl Source {
@@ -67,6 +78,18 @@ impl Sources {
     /// All of them, by name.
     pub fn iter(&self) -> impl Iterator<Item = (&str, &Source)> {
         self.0.iter().map(|(name, source)| (name.as_str(), source))
+    }
+
+    /// The mark of each source that has one.
+    pub fn marks(&self) -> BTreeMap<String, Arc<str>> {
+        self.iter().filter_map(|(name, it)| Some((name.to_owned(), it.mark.clone()?))).collect()
+    }
+
+    /// Gives them back the [marks](Self::marks) that a snapshot has apart.
+    #[must_use]
+    pub fn with_marks(mut self, mut marks: BTreeMap<String, Arc<str>>) -> Self {
+        Arc::make_mut(&mut self.0).iter_mut().for_each(|(name, it)| it.mark = marks.remove(name));
+        self
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -103,7 +126,7 @@ impl Ledger {
     /// change their tuples.
     pub fn objection_of_sources(&self, changes: &[Op<'_>], overrules: bool) -> Option<Objection> {
         let feed = match changes.first() {
-            Some(&Op::Source { source, op: SourceOp::Advance { .. } }) => Some(source),
+            Some(&Op::Source { source, ref op }) if op.is_advance() => Some(source),
             _ => None,
         };
         let judge = |nth: usize, change: &Op<'_>| match (change, change.tuple()) {
@@ -133,7 +156,10 @@ impl Ledger {
         unless(self.edition < Edition::Fourth, Hazard::NoSource)?;
         let source = self.sources.get(name);
         match *op {
-            SourceOp::Advance { claim, lsn } => {
+            SourceOp::MarkedAdvance { .. } if self.edition < Edition::Fifth => {
+                Err(Hazard::NoSource)
+            }
+            SourceOp::Advance { claim, lsn } | SourceOp::MarkedAdvance { claim, lsn, .. } => {
                 let is_current = |it: &Source| it.claim == claim && it.lsn <= Some(lsn);
                 unless(!source.is_some_and(is_current), Hazard::StaleCursor)
             }
@@ -171,11 +197,19 @@ impl Ledger {
                 let source = Arc::make_mut(&mut self.sources.0).get_mut(source);
                 source.into_iter().for_each(|it| it.lsn = Some(lsn));
             }
+            Some(&Op::Source { source, op: SourceOp::MarkedAdvance { lsn, mark, .. } }) => {
+                let Some(source) = Arc::make_mut(&mut self.sources.0).get_mut(source) else {
+                    return;
+                };
+                source.lsn = Some(lsn);
+                source.mark = Some(mark.into());
+            }
             Some(&Op::Source { source, op: SourceOp::Claim { store, ref relations, mapping } }) => {
                 let Some(store) = self.store_id(store).map(Arc::from) else { return };
                 let relations = relations.iter().map(|&it| it.to_owned()).collect();
                 let mapping = mapping.map(Arc::from);
-                let new = Source { store, relations, mapping, claim, lsn: None };
+                let mark = self.sources.get(source).and_then(|it| it.mark.clone());
+                let new = Source { store, relations, mapping, claim, lsn: None, mark };
                 if Arc::make_mut(&mut self.sources.0).insert(source.into(), new).is_none() {
                     self.touch([Topic::ANYTHING]);
                 }

@@ -319,6 +319,12 @@ impl Writer {
         Ok(self.leases.is_granting().then_some(()).ok_or(ProposeError::NotApplied)?)
     }
 
+    /// Puts in force an entry that changes nothing, which every server must report afresh.
+    pub(crate) async fn write_nothing(&self) -> Result<Position, WriteError> {
+        let (position, _) = self.log.propose(Command::Stamp(self.stamp()).encode()).await?;
+        wait_until_in_force(&self.leases, position).await.map(|_| position)
+    }
+
     /// Enters in the audit trail what `actor` is about to do outside the log, and judges their right
     /// at that position. It changes no answer, so it waits for no cache.
     pub(crate) async fn announce(

@@ -87,7 +87,9 @@ pub struct FourthAdditions {
 /// Follows the [`FourthAdditions`] from [`Version::FIFTH`] on. Until then a node must be able to go back
 /// to release 0.4, which refuses a snapshot that goes on. So only the fifth edition may change these.
 #[derive(Default, Serialize, Deserialize)]
-pub struct FifthAdditions {}
+pub struct FifthAdditions {
+    source_marks: std::collections::BTreeMap<String, Arc<str>>,
+}
 
 impl State {
     /// Pins the state, cheaply. `trail` gives the audit trail at the same position.
@@ -149,7 +151,7 @@ impl State {
             on_record: self.on_record.clone(),
             sources: self.ledger.sources().clone(),
         };
-        let fifth = FifthAdditions {};
+        let fifth = FifthAdditions { source_marks: self.ledger.sources().marks() };
         debug_assert!(
             self.version >= Version::FIFTH
                 || postcard::to_stdvec(&fifth) == postcard::to_stdvec(&FifthAdditions::default()),
@@ -210,7 +212,7 @@ impl State {
         let (additions, rest) = take_or_default::<Additions>(rest)?;
         let (third, rest) = take_or_default::<ThirdAdditions>(rest)?;
         let (fourth, rest) = take_or_default::<FourthAdditions>(rest)?;
-        let (FifthAdditions {}, rest) = take_or_default::<FifthAdditions>(rest)?;
+        let (fifth, rest) = take_or_default::<FifthAdditions>(rest)?;
         if !rest.is_empty() {
             return Err(io::Error::other(
                 "the snapshot goes on, so a newer release has written it",
@@ -241,7 +243,7 @@ impl State {
             on_record: fourth.on_record,
             ..Self::with(ledger, snapshot.version)
         };
-        state.ledger.restore_sources(fourth.sources);
+        state.ledger.restore_sources(fourth.sources.with_marks(fifth.source_marks));
         state.latest = third.latest.unwrap_or(state.latest);
         state.directory.left_out = third.left_out;
         state.enrolments.index_issuers();

@@ -27,10 +27,11 @@ const COLUMNS: &str = "SELECT attname::text, atttypid, attgenerated <> '',
     FROM pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
 
 /// Changes with whatever can alter or hide rows with no word in the stream: a table that takes
-/// another's name, a column that is converted, a partition's parent, the labels of an enum, even under
+/// another's name, a column that is converted, a partition's parent, a generated column in the identity, the labels of an enum, even under
 /// a domain, and the publication. It takes the tables' names, the columns' names and the publication's.
 pub(crate) const FINGERPRINT: &str = "(SELECT string_agg(concat_ws(' ', c.oid, relreplident, relpersistence, pg_partition_root(c.oid),
         (SELECT count(*) FROM pg_inherits WHERE inhparent = c.oid),
+        (SELECT count(*) FROM pg_attribute WHERE attrelid = c.oid AND relreplident = 'f' AND attgenerated <> ''),
         (SELECT sum(indexrelid::int8) FROM pg_index WHERE indrelid = c.oid AND (indisprimary OR indisreplident)),
         (SELECT sum(a.xmin::text::int8 + coalesce((SELECT sum(e.xmin::text::int8) FROM pg_enum e WHERE enumtypid IN (
                 WITH RECURSIVE base (kind) AS (SELECT atttypid UNION SELECT typbasetype FROM pg_type JOIN base ON oid = kind)
@@ -77,6 +78,30 @@ pub(crate) const UNSEEN: &str = "(SELECT bool_or(locked IS NULL)
             AND (mode = 'ExclusiveLock' AND transactionid = writer OR mode = 'AccessExclusiveLock' AND relation = locked
                 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())))) END)";
 
+/// A partition of one of the tables `$4` that nobody follows, if there is one. A source that publishes none
+/// of this one's tables may have the rest. `pg_partition_tree` would wait for locks. The other parameters are
+/// those of the fingerprint.
+pub(crate) const UNMAPPED: &str = "(WITH RECURSIVE mapped AS (SELECT to_regclass(name)::oid FROM unnest($1::text[]) AS name),
+        tree (member) AS (SELECT to_regclass(name)::oid FROM unnest($4::text[]) AS name
+            UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = member)
+    SELECT min(member::regclass::text) FROM tree JOIN pg_class ON oid = member
+    WHERE relispartition AND relkind <> 'p' AND member NOT IN (SELECT * FROM mapped WHERE to_regclass IS NOT NULL)
+        AND NOT EXISTS (SELECT FROM pg_publication p JOIN pg_publication_rel ON prpubid = p.oid
+            WHERE prrelid = member AND starts_with(pubname::text, 'inforce_') AND pubname <> $3::text::name
+            AND NOT EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid IN (SELECT * FROM mapped))))";
+
+/// Why PostgreSQL would refuse the application's updates and deletions in the table `c`, once it is in the
+/// publication `$1`, or else NULL. From release 18 on, the identity may have no column that is left out.
+pub(crate) const HARM: &str = "(SELECT CASE WHEN c.relreplident <> 'f' AND key IS NULL
+            THEN 'it needs a primary key that is not deferrable, or REPLICA IDENTITY FULL'
+        WHEN current_setting('server_version_num')::int >= 180000 THEN (
+            SELECT min(attname::text) || ' is a generated column, so its replica identity must be a key without it'
+            FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> '' AND NOT attisdropped
+            AND (c.relreplident = 'f' OR attnum = ANY(key)) AND NOT (attgenerated = 's' AND EXISTS (
+                SELECT FROM pg_publication p WHERE pubname = $1::text::name AND to_jsonb(p) ->> 'pubgencols' = 's'))) END
+    FROM (SELECT (SELECT indkey[0:indnkeyatts - 1] FROM pg_index WHERE indrelid = c.oid AND indimmediate
+        AND CASE c.relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END)::int2[]) AS identity (key))";
+
 pub(crate) struct Column {
     pub(crate) name: String,
     pub(crate) kind: u32,
@@ -94,7 +119,7 @@ pub(crate) struct Layout {
     pub(crate) columns: Vec<Column>,
     /// Each index in the source's tables that maps this one, and where its columns are in `columns`.
     pub(crate) mappings: Vec<(usize, Vec<usize>)>,
-    /// Why its stream would not tell all.
+    /// Why its stream would not tell all, or publishing it would harm the application.
     obstacle: Option<String>,
 }
 
@@ -111,7 +136,10 @@ impl Layout {
                 let place = layouts.iter().position(|it| it.oid == oid).unwrap_or(layouts.len());
                 if place == layouts.len() {
                     let name = found.get(1);
-                    let obstacle = found.get(3);
+                    let harm = format!("SELECT {HARM} FROM pg_class c WHERE oid = $2");
+                    let harm =
+                        database.query_one(&harm, &[&source.name_in_database(), &oid]).await?;
+                    let obstacle = found.get::<_, Option<String>>(3).or(harm.get(0));
                     layouts.push(Self {
                         oid,
                         name,
@@ -169,9 +197,6 @@ impl Layout {
             obstacle.clone()
         } else if let Some(Column { name, .. }) = self.columns.iter().find(|it| it.is_generated) {
             format!("{name} is a generated column, which the stream leaves out")
-        } else if !self.columns.iter().any(|it| it.is_identity) {
-            // Publishing it would make the application's own deletions fail.
-            "it needs a primary key that is not deferrable, or REPLICA IDENTITY FULL".to_owned()
         } else {
             return Ok(());
         };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{env, io};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
 use postgres_protocol::escape::escape_identifier;
 use rustls::pki_types::CertificateDer;
@@ -46,7 +46,16 @@ pub(crate) struct Address(Config);
 impl Address {
     pub(crate) fn parse(text: &str) -> Result<Self> {
         let mut config: Config = text.parse()?;
-        ensure!(!config.get_hosts().is_empty(), "it names no host");
+        let hosts = config.get_hosts().len();
+        ensure!(hosts > 0, "it names no host");
+        ensure!(
+            [0, 1, hosts].contains(&config.get_ports().len()),
+            "it needs one port, or one for each host"
+        );
+        ensure!(
+            [0, hosts].contains(&config.get_hostaddrs().len()),
+            "it needs a hostaddr for each host"
+        );
         let is_here = |host: &Host| match host {
             Host::Tcp(name) => {
                 name == "localhost" || name.parse().is_ok_and(|it: IpAddr| it.is_loopback())
@@ -66,24 +75,32 @@ impl Address {
     }
 }
 
-/// The way to one database.
+pub(crate) async fn promptly<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(TIMEOUT, work).await.context("PostgreSQL does not answer")?
+}
+
+/// The way to a database on one host.
+#[derive(Clone)]
 pub(crate) struct Database {
     config: Config,
     tls: MakeRustlsConnect,
 }
 
 impl Database {
-    pub(crate) fn of(source: &Source) -> Result<Self> {
+    /// One for each host that the source names, in their order.
+    pub(crate) fn hosts_of(source: &Source) -> Result<Vec<Self>> {
         let Address(mut config) = Address::parse(source.postgres.get_ref())?;
         config.application_name(source.name_in_database());
         config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(TIMEOUT));
         if let (None, Ok(password)) = (config.get_password(), env::var("PGPASSWORD")) {
             config.password(password);
         }
-        Ok(Self { config, tls: tls(source.postgres_ca.as_deref())? })
+        let tls = tls(source.postgres_ca.as_deref())?;
+        let host = |nth| Self { config: with_one_host(&config, nth), tls: tls.clone() };
+        Ok((0..config.get_hosts().len()).map(host).collect())
     }
 
-    /// Passes over those of its hosts that are standbys.
+    /// Refuses to connect to a standby.
     pub(crate) fn primary(mut self) -> Self {
         self.config.target_session_attrs(TargetSessionAttrs::ReadWrite);
         self
@@ -99,28 +116,49 @@ impl Database {
             let server = client.query_one(SERVER, &[]).await?.get(0);
             anyhow::Ok(Connection { client, server, _task: task })
         };
-        let hosts = self.config.get_hosts().len() as u32;
-        let connected = timeout(TIMEOUT * (hosts + 1), connect).await.map_err(anyhow::Error::from);
+        // A name may have a further address to try, after one that has used up its time.
+        let patience = self.config.get_connect_timeout().map_or(TIMEOUT, |it| *it + *it / 2);
+        let connected = timeout(patience, connect).await.map_err(anyhow::Error::from);
         connected.flatten().context("cannot connect to PostgreSQL")
     }
 
     /// A replication connection to the same server as `beside`.
     pub(crate) async fn replicate(&self, beside: &Connection) -> Result<Wire> {
-        let mut failure = anyhow!(io::Error::other("another server has answered"));
-        for host in 0..self.config.get_hosts().len() {
-            let connect = async {
-                let mut wire = Wire::connect(&self.config, host, self.tls.clone()).await?;
-                let server = wire.query(&format!("{SETTINGS} {SERVER}")).await?;
-                anyhow::Ok((server == beside.server).then_some(wire))
-            };
-            match timeout(TIMEOUT, connect).await.map_err(anyhow::Error::from).flatten() {
-                Ok(Some(wire)) => return Ok(wire),
-                Ok(None) => {}
-                Err(error) => failure = error,
-            }
-        }
-        Err(failure.context("cannot connect to PostgreSQL for replication"))
+        let connect = async {
+            let mut wire = Wire::connect(&self.config, self.tls.clone()).await?;
+            let server = wire.query(&format!("{SETTINGS} {SERVER}")).await?;
+            ensure!(server == beside.server, io::Error::other("another server has answered"));
+            Ok(wire)
+        };
+        promptly(connect).await.context("cannot connect to PostgreSQL for replication")
     }
+}
+
+/// A `Config` can gain hosts, but lose none.
+fn with_one_host(all: &Config, nth: usize) -> Config {
+    let mut one = Config::new();
+    match &all.get_hosts()[nth] {
+        Host::Tcp(name) => one.host(name),
+        Host::Unix(dir) => one.host_path(dir),
+    };
+    all.get_hostaddrs().get(nth).map(|&it| one.hostaddr(it));
+    all.get_ports().get(nth).or(all.get_ports().first()).map(|&it| one.port(it));
+    all.get_user().map(|it| one.user(it));
+    all.get_password().map(|it| one.password(it));
+    all.get_dbname().map(|it| one.dbname(it));
+    all.get_options().map(|it| one.options(it));
+    all.get_application_name().map(|it| one.application_name(it));
+    all.get_connect_timeout().map(|&it| one.connect_timeout(it));
+    all.get_tcp_user_timeout().map(|&it| one.tcp_user_timeout(it));
+    all.get_keepalives_interval().map(|it| one.keepalives_interval(it));
+    all.get_keepalives_retries().map(|it| one.keepalives_retries(it));
+    one.keepalives(all.get_keepalives())
+        .keepalives_idle(all.get_keepalives_idle())
+        .ssl_mode(all.get_ssl_mode())
+        .ssl_negotiation(all.get_ssl_negotiation())
+        .channel_binding(all.get_channel_binding())
+        .target_session_attrs(all.get_target_session_attrs());
+    one
 }
 
 /// Dropping it closes it, even in the middle of a query.

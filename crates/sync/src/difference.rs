@@ -1,12 +1,13 @@
 //! Comparing the tuples that a source's rows give with those that its store has.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use inforce_api::client::Client;
-use inforce_api::{ListedTuple, PageSize, Timestamp, TuplesPage, TuplesQuery};
+use inforce_api::{Divergence, ListedTuple, PageSize, Timestamp, TuplesPage, TuplesQuery};
 use serde::Serialize;
 
 use crate::catalog::Layout;
-use crate::database::{BEGIN, Database};
+use crate::database::{BEGIN, Connection, Database};
+use crate::history::Mark;
 use crate::source::Source;
 use crate::tuples::{BadRow, End, Key, Tuples};
 
@@ -55,6 +56,9 @@ pub struct Comparison {
     pub differences: Vec<Difference>,
     /// The rows that give no tuple although they should.
     pub bad_rows: Vec<BadRow>,
+    /// It is there if the feed holds back those differences that could let somebody in.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub divergence: Option<Divergence>,
 }
 
 /// How the store differs in one tuple.
@@ -62,14 +66,21 @@ pub struct Comparison {
 pub(crate) enum Drift {
     Missing(End),
     Altered { held: End, end: End },
-    Stray { can_deny: bool },
+    Stray { held: End, can_deny: bool },
 }
 
 /// Reads the tables and then the store, and changes neither.
 pub async fn compare(source: &Source, nodes: &Client) -> Result<Comparison> {
     let mut comparison = Comparison::default();
     let mut tuples = Tuples::default();
-    let database = Database::of(source)?.connect().await?;
+    let status = nodes.sources().await?.sources.into_iter().find(|it| it.name == source.name());
+    let followed = status.as_ref().and_then(|it| {
+        let mark = it.divergence.as_ref().map(|it| &it.mark).or(it.mark.as_ref())?;
+        Some(Mark::read(mark).server)
+    });
+    let database = connect(source, followed).await?;
+    let divergence = status.and_then(|it| it.divergence);
+    comparison.divergence = divergence.filter(|it| it.server.to_string() == database.server);
     database.batch_execute(BEGIN).await?;
     for layout in Layout::of(source, &database).await? {
         let read = database.read(&layout, |row| tuples.add(source, &layout, row));
@@ -91,11 +102,26 @@ pub async fn compare(source: &Source, nodes: &Client) -> Result<Comparison> {
         match drift {
             Drift::Missing(end) => Difference::Add { tuple, expires_at: end.time() },
             Drift::Altered { end, .. } => Difference::Rewrite { tuple, expires_at: end.time() },
-            Drift::Stray { can_deny } => Difference::Remove { tuple, can_deny },
+            Drift::Stray { can_deny, .. } => Difference::Remove { tuple, can_deny },
         }
     }));
     comparison.bad_rows = tuples.unreported;
     Ok(comparison)
+}
+
+/// To the server that the feed has last `followed`, or else to the first that answers.
+async fn connect(source: &Source, followed: Option<String>) -> Result<Connection> {
+    let mut chosen = Err(anyhow!("the connection string names no host"));
+    for host in Database::hosts_of(source)? {
+        match host.connect().await {
+            Ok(found) if followed.as_ref().is_none_or(|it| *it == found.server) => {
+                return Ok(found);
+            }
+            other if chosen.is_err() => chosen = other,
+            _ => {}
+        }
+    }
+    chosen
 }
 
 /// Holds the store's tuples, which `page` lists, or their tombstones if it is given true, against `tuples`. It returns how many agree.
@@ -126,7 +152,7 @@ pub(crate) async fn find_drift(
                 Some(end) if end > began => note(key, Drift::Altered { held, end }),
                 // It comes and goes with the directory.
                 _ if is_bound => {}
-                _ => note(key, Drift::Stray { can_deny }),
+                _ => note(key, Drift::Stray { held, can_deny }),
             }
         }
         next =

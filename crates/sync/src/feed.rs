@@ -15,25 +15,29 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
 use inforce_api::client::{self, Client};
-use inforce_api::{CommitInForce, Lsn, SourceTuplesQuery};
+use inforce_api::{Lsn, SourceTuplesQuery};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::error::Elapsed;
-use tokio::time::{interval, sleep, timeout, timeout_at};
+use tokio::time::{sleep, timeout_at};
 use tokio_postgres::error::SqlState;
 
 use crate::catalog::Layout;
-use crate::database::{BEGIN, Connection, Database, TIMEOUT, Visible};
+use crate::confirming::keep_confirming;
+use crate::course::{self, Course};
+use crate::database::{BEGIN, Connection, Database, Visible, promptly};
 use crate::difference::{Drift, find_drift};
+use crate::gaps;
+use crate::history::Primary;
 use crate::mirror::Mirror;
-use crate::reports::{Probe, Progress, UNSEEN_PAUSE, keep_reporting};
+use crate::reports::{Probe, Progress, Reached, keep_reporting};
 use crate::slots::{self, Horizon};
 use crate::source::Source;
 use crate::stream::{Step, Stream};
-use crate::tuples::{BadRow, Changes, NAMED, Tuples};
-use crate::wire::{Outbox, ServerError, Wire};
+use crate::tuples::{BadRow, NAMED, Tuples};
+use crate::wire::{ServerError, Wire};
 use crate::writer::Writer;
 
 /// A feed that no node has heard for this long is taken over.
@@ -54,8 +58,8 @@ const READ_AHEAD: usize = 4_096;
 /// Keeps the store of `source` as its tables are. It fails only if it cannot begin, for a reason that
 /// waiting will not mend. It needs a runtime with threads, since it may keep its own busy for seconds.
 pub async fn follow(source: &Source, nodes: &Client) -> Result<Infallible> {
-    let database = Database::of(source)?.primary();
-    let mut feed = Feed { source, nodes, database, claim: None, has_followed: false };
+    let hosts = Database::hosts_of(source)?.into_iter().map(Database::primary).collect();
+    let mut feed = Feed { source, nodes, hosts, claim: None, has_followed: false };
     let mut pause = PAUSES[0];
     loop {
         let began = Instant::now();
@@ -97,7 +101,7 @@ fn is_passing(error: &anyhow::Error) -> bool {
 struct Feed<'a> {
     source: &'a Source,
     nodes: &'a Client,
-    database: Database,
+    hosts: Vec<Database>,
     /// The latest that this process has made.
     claim: Option<Position>,
     /// Whether its latest run has come as far as following.
@@ -112,6 +116,7 @@ struct Run<'a> {
     probe: Arc<Probe>,
     progress: watch::Sender<Progress>,
     writer: Writer<'a>,
+    course: Course,
 }
 
 /// A failure of any of these ends the run, and the run's end stops them all.
@@ -121,9 +126,8 @@ impl Feed<'_> {
     /// One run, or one wait for another feed to fall silent.
     async fn run(&mut self) -> Result<()> {
         let Self { source, nodes, .. } = *self;
-        let database = self.database.connect().await?;
+        let Primary { host, connection: database, wire, history } = self.choose().await?;
         let layouts = promptly(followable(source, &database)).await?;
-        let wire = self.database.replicate(&database).await?;
         if self.is_anothers_turn().await? {
             tracing::info!("standing by, since another feed is running");
             drop((database, wire));
@@ -134,13 +138,13 @@ impl Feed<'_> {
         }
         promptly(slots::publish(&database, &source.name_in_database(), &layouts)).await?;
         let (progress, watched) = watch::channel(None);
-        let probing = self.database.connect().await?;
+        let probing = host.connect().await?;
         ensure!(probing.server == database.server, io::Error::other("another server has answered"));
         let probe = Arc::new(promptly(Probe::new(source, &layouts, probing, watched)).await?);
         let layouts = promptly(followable(source, &database)).await?;
         promptly(slots::publish(&database, &source.name_in_database(), &layouts)).await?;
 
-        let writer = Writer::claim(source, nodes).await?;
+        let mut writer = Writer::claim(source, nodes).await?;
         self.claim = Some(writer.claim);
         let mut tasks = Tasks::new();
         for node in 0..nodes.urls().len() {
@@ -153,8 +157,9 @@ impl Feed<'_> {
         }
         let watching = probe.clone();
         tasks.spawn(async move { watching.keep_measuring().await });
-        let mut run =
-            Run { source, layouts: &layouts, database: database.into(), probe, progress, writer };
+        let course = unless_failed(&mut tasks, Course::begin(source, history, &mut writer)).await?;
+        let database = database.into();
+        let mut run = Run { source, layouts: &layouts, database, probe, progress, writer, course };
         let (mut mirror, visible, from) = unless_failed(&mut tasks, run.read()).await?;
         let mut steps = promptly(run.stream(wire, from, &mut tasks)).await?;
         let caught_up =
@@ -166,7 +171,17 @@ impl Feed<'_> {
         let lsn = caught_up?;
         unless_failed(&mut tasks, run.reconcile(&mut mirror.tuples, lsn)).await?;
         self.has_followed = true;
+        run.course.watch(source, &run.writer.nodes, &self.hosts).map(|it| tasks.spawn(it));
         unless_failed(&mut tasks, run.follow(&mut mirror, lsn, &mut steps)).await
+    }
+
+    /// The mark only guides the choice. A run goes by the one that it finds after its claim.
+    async fn choose(&self) -> Result<Primary> {
+        let mark = match self.hosts.len() {
+            1 => None,
+            _ => course::mark_of(self.nodes, &self.source.name()).await,
+        };
+        Primary::choose(&self.hosts, &self.source.name_in_database(), mark.as_ref()).await
     }
 
     /// Whether any node has lately heard a feed other than this one. It fails if a claim by this one
@@ -208,21 +223,10 @@ impl Feed<'_> {
 }
 
 async fn followable(source: &Source, database: &Connection) -> Result<Vec<Layout>> {
-    let settings =
-        "SELECT current_setting('server_version_num')::int, current_setting('wal_level')";
-    let settings = database.query_one(settings, &[]).await?;
-    ensure!(settings.get::<_, i32>(0) >= 140_000, "the feed needs PostgreSQL 14 or later");
-    ensure!(
-        settings.get::<_, &str>(1) == "logical",
-        "the feed needs `wal_level = logical` in PostgreSQL"
-    );
+    slots::withdraw_harmed(database, &source.name_in_database()).await?;
     let layouts = Layout::of(source, database).await?;
     layouts.iter().try_for_each(Layout::check_followable)?;
     Ok(layouts)
-}
-
-async fn promptly<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(TIMEOUT, work).await.context("PostgreSQL does not answer")?
 }
 
 async fn unless_failed<T>(tasks: &mut Tasks, work: impl Future<Output = Result<T>>) -> Result<T> {
@@ -235,9 +239,14 @@ async fn unless_failed<T>(tasks: &mut Tasks, work: impl Future<Output = Result<T
 
 impl<'a> Run<'a> {
     /// The tables, which transactions they show, and a place in the stream before all others.
-    async fn read(&self) -> Result<(Mirror<'a>, Visible, Lsn)> {
-        let Self { database, source, layouts, .. } = self;
-        let from = slots::lasting(database, &source.name_in_database()).await?;
+    async fn read(&mut self) -> Result<(Mirror<'a>, Visible, Lsn)> {
+        let Self { database, source, layouts, course, .. } = self;
+        let name = source.name_in_database();
+        if !course.note_publication(promptly(slots::state_of_publication(database, &name)).await?) {
+            slots::outwait_early_writers(database, &name).await?;
+        }
+        let from = slots::lasting(database, &name).await?;
+        course.note_start(from);
         let mut mirror = Mirror::new(source, layouts);
         database.batch_execute(&format!("{BEGIN}; SET LOCAL lock_timeout = '2s'")).await?;
         // The locks come before the snapshot, to which a table that was rewritten later would look empty.
@@ -293,7 +302,7 @@ impl<'a> Run<'a> {
 
     /// Brings rows that were read in a snapshot to one place in the log, and says which.
     async fn catch_up(
-        &self,
+        &mut self,
         mirror: &mut Mirror<'_>,
         visible: &Visible,
         steps: &mut mpsc::Receiver<Step>,
@@ -301,6 +310,7 @@ impl<'a> Run<'a> {
         let end = self.probe.reachable(self.probe.look(Lsn(u64::MAX)).await?).await?;
         loop {
             let step = next(steps).await;
+            self.course.catch_up(&step, &mut self.writer).await?;
             if step.commit.is_some_and(|(xid, _)| !visible.shows(xid)) {
                 step.changes.iter().try_for_each(|it| mirror.apply(it))?;
             }
@@ -324,14 +334,15 @@ impl<'a> Run<'a> {
                 .source_tuples(&SourceTuplesQuery { source: self.source.name(), tombstones, after })
                 .await?)
         };
-        let mut changes = Changes::default();
+        let mut shifts = Vec::new();
         let note = |key, drift| match drift {
-            Drift::Missing(end) => changes.push(key, None, Some(end)),
-            Drift::Altered { held, end } => changes.push(key, Some(held), Some(end)),
-            Drift::Stray { .. } => changes.push(key, None, None),
+            Drift::Missing(end) => shifts.push((key, None, Some(end))),
+            Drift::Altered { held, end } => shifts.push((key, Some(held), Some(end))),
+            Drift::Stray { held, .. } => shifts.push((key, Some(held), None)),
         };
         let same = find_drift(self.source, tuples, nodes, page, note).await?;
-        let changed = changes.wanted.len();
+        let changed = shifts.len();
+        let changes = self.course.reconcile(shifts, lsn, &mut self.writer).await?;
         self.writer.write(changes, lsn).await?;
         tracing::info!("following from {lsn}: {same} tuples were the same, and {changed} differed");
         tuples.track();
@@ -349,13 +360,9 @@ impl<'a> Run<'a> {
         let mut retry_at = None;
         let mut held = None;
         loop {
-            let bad_rows = mirror.tuples.bad_rows + self.writer.refused();
-            self.progress.send_replace(Some(CommitInForce {
-                lsn,
-                token: self.writer.token,
-                bad_rows,
-            }));
-            if self.writer.refused() == 0 {
+            self.announce(&mirror.tuples, lsn)?;
+            // A retry sends what the rows give by then, which may have to be held back.
+            if self.writer.refused() == 0 || self.course.is_diverged() {
                 retry_at = None;
                 pause = RETRY_PAUSES[0];
             } else if *retry_at.get_or_insert(Instant::now() + pause) <= Instant::now() {
@@ -374,9 +381,10 @@ impl<'a> Run<'a> {
                 (None, None) => Some(next(steps).await),
             };
             let mut taken = 0;
-            while let Some(Step { changes, end, .. }) = step {
-                changes.iter().try_for_each(|it| mirror.apply(it))?;
-                lsn = lsn.max(end);
+            while let Some(next) = step {
+                next.changes.iter().try_for_each(|it| mirror.apply(it))?;
+                self.course.follow(&next);
+                lsn = lsn.max(next.end);
                 taken += 1;
                 let has_room = mirror.tuples.touched() < BATCH && taken < READ_AHEAD;
                 step = has_room.then(|| steps.try_recv().ok()).flatten();
@@ -384,11 +392,33 @@ impl<'a> Run<'a> {
                 held = step.take_if(|it| it.changes.len() > BATCH);
             }
             report_bad_rows(&mut mirror.tuples);
-            let changes = mirror.tuples.take_changes();
-            if !changes.wanted.is_empty() {
-                self.writer.write(changes, lsn).await?;
+            // Even if a row has only come and gone. A successor may have put it in force meanwhile, and
+            // nothing but a write shows this feed that it has one.
+            if mirror.tuples.touched() > 0 {
+                self.write(&mut mirror.tuples, lsn).await?;
             }
         }
+    }
+
+    async fn write(&mut self, tuples: &mut Tuples, lsn: Lsn) -> Result<()> {
+        let shifts = self.course.is_diverged().then(|| tuples.shifts());
+        let mut changes = tuples.take_changes();
+        match shifts {
+            Some(shifts) => changes = self.course.sift(shifts, &mut self.writer).await?,
+            None => self.course.stamp(&mut self.writer),
+        }
+        self.writer.write(changes, lsn).await
+    }
+
+    fn announce(&self, tuples: &Tuples, lsn: Lsn) -> Result<()> {
+        self.progress.send_replace(Some(Reached {
+            lsn,
+            token: self.writer.token,
+            bad_rows: tuples.bad_rows.count() + self.writer.refused(),
+            gaps: gaps::of_rows(self.source, &tuples.bad_rows, self.writer.refusals()).into(),
+            divergence: self.course.divergence()?,
+        }));
+        Ok(())
     }
 }
 
@@ -397,40 +427,6 @@ async fn next(steps: &mut mpsc::Receiver<Step>) -> Step {
     match steps.recv().await {
         Some(step) => step,
         None => std::future::pending().await,
-    }
-}
-
-/// Confirms what is in force at once, and shows every second that the feed lives.
-async fn keep_confirming(
-    mut outbox: Outbox,
-    mut progress: watch::Receiver<Progress>,
-    probe: Arc<Probe>,
-) -> Result<()> {
-    let mut seconds = interval(Duration::from_secs(1));
-    let mut confirmed = Lsn(0);
-    // The seconds that have begun since a confirmation was first withheld.
-    let mut withheld: Option<u64> = None;
-    loop {
-        let is_due = tokio::select! {
-            _ = seconds.tick() => true,
-            changed = progress.changed() => changed.map(|()| false)?,
-            () = sleep(UNSEEN_PAUSE), if withheld.is_some() => false,
-        };
-        let lsn = progress.borrow_and_update().map_or(Lsn(0), |it| it.lsn);
-        // The stream also moves past a commit that alters a table, and those to one that is no longer published.
-        let is_withheld = lsn > confirmed && probe.look(lsn).await?.has_unseen;
-        withheld = is_withheld.then(|| withheld.unwrap_or(0) + u64::from(is_due));
-        if is_due && withheld.is_some_and(|it| it % 60 == 2) {
-            tracing::warn!(
-                "confirming nothing while a transaction alters a mapped table or the publication: \
-                 if its commit waits for this feed, cancel that wait"
-            );
-        }
-        let sure = if is_withheld { confirmed } else { lsn };
-        if is_due || sure > confirmed {
-            outbox.confirm(sure, is_due).await?;
-            confirmed = sure;
-        }
     }
 }
 

@@ -7,10 +7,14 @@
 //! [`compare`] says where the two differ, and [`follow`] puts each commit in force.
 
 mod catalog;
+mod confirming;
+mod course;
 mod database;
 mod difference;
 mod effect;
 mod feed;
+mod gaps;
+mod history;
 mod mirror;
 mod pattern;
 mod reports;

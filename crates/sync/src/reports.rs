@@ -7,16 +7,20 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use inforce_api::client::Client;
 use inforce_api::{
-    CommitInForce, FeedAnswer, FeedQuestion, FeedReport, Lsn, ProblemKind, SourceName,
+    CommitInForce, Divergence, FeedAnswer, FeedQuestion, FeedReport, Gap, Lsn, ProblemKind,
+    SourceName,
 };
-use inforce_protocol::Position;
+use inforce_protocol::{Position, Token};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Statement;
+use tokio_postgres::error::SqlState;
 
-use crate::catalog::{FINGERPRINT, Layout, UNSEEN};
+use crate::catalog::{FINGERPRINT, Layout, UNMAPPED, UNSEEN};
+use crate::confirming::would_pass_for_a_replica;
 use crate::database::{Connection, TIMEOUT};
+use crate::gaps;
 use crate::source::Source;
 
 /// How often the feed measures its lag and looks at the catalog, and reports at least.
@@ -28,8 +32,23 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A commit of its own has the database flush its log, and the stream only has what is flushed.
 const FLUSH: &str = "SELECT pg_logical_emit_message(true, 'inforce', '')";
 
+/// A server that recovers from the crash of one process keeps its start, but makes its shared memory anew.
+/// This view dates that, from release 15 on.
+const HAS_RECOVERED: &str =
+    "SELECT stats_reset > pg_postmaster_start_time() FROM pg_stat_recovery_prefetch";
+
 /// How far the feed has come, once it has compared the store with the tables.
-pub(crate) type Progress = Option<CommitInForce>;
+pub(crate) type Progress = Option<Reached>;
+
+/// Every commit up to `lsn` is in force, but for the `gaps` and what is held back.
+#[derive(Clone)]
+pub(crate) struct Reached {
+    pub(crate) lsn: Lsn,
+    pub(crate) token: Token,
+    pub(crate) bad_rows: u64,
+    pub(crate) gaps: Arc<[Gap]>,
+    pub(crate) divergence: Option<Divergence>,
+}
 
 /// Between two looks while a change to the catalog is under way.
 pub(crate) const UNSEEN_PAUSE: Duration = Duration::from_millis(50);
@@ -43,6 +62,10 @@ pub(crate) struct Sight {
     pub(crate) has_unseen: bool,
     /// That change may keep commits which are visible out of the stream.
     may_miss_others: bool,
+    /// A partition that nobody follows.
+    unmapped: Option<String>,
+    /// Commits that are meant to wait for a replica would take the feed's word.
+    pub(crate) would_pass_for_a_replica: bool,
 }
 
 /// Finds out whether all that the database has committed is in force.
@@ -52,6 +75,9 @@ pub(crate) struct Probe {
     tables: Vec<String>,
     columns: Vec<String>,
     publication: String,
+    /// The tables whose partitions are mapped.
+    partitioned: Vec<String>,
+    has_recovered: bool,
     /// That of the catalog when the feed began.
     fingerprint: Option<String>,
     progress: watch::Receiver<Progress>,
@@ -70,14 +96,21 @@ impl Probe {
         // Planning it anew each time would take longer than running it.
         database.batch_execute("SET plan_cache_mode = force_generic_plan; SET jit = off").await?;
         let query = format!(
-            "SELECT pg_current_wal_flush_lsn()::text, pg_current_wal_insert_lsn()::text, {FINGERPRINT}, {UNSEEN}"
+            "SELECT pg_current_wal_flush_lsn()::text, pg_current_wal_insert_lsn()::text, {FINGERPRINT}, {UNSEEN},
+                {UNMAPPED}, current_setting('synchronous_standby_names')"
         );
+        let has_recovered = match database.query_one(HAS_RECOVERED, &[]).await {
+            Err(error) if error.code() == Some(&SqlState::UNDEFINED_TABLE) => false,
+            row => row?.get(0),
+        };
         let mut probe = Self {
             statement: database.prepare(&query).await?,
             database,
             tables: source.tables().map(|it| it.name.clone()).collect(),
             columns: layouts.iter().flat_map(|it| &it.columns).map(|it| it.name.clone()).collect(),
             publication: source.name_in_database(),
+            partitioned: source.tables().filter_map(|it| it.partition_of.clone()).collect(),
+            has_recovered,
             fingerprint: None,
             progress,
             as_of: None.into(),
@@ -87,9 +120,12 @@ impl Probe {
     }
 
     async fn ask(&self) -> Result<tokio_postgres::Row> {
-        let Self { database, statement, tables, columns, publication, .. } = self;
-        let row =
-            timeout(TIMEOUT, database.query_one(statement, &[tables, columns, publication])).await;
+        let Self { database, statement, tables, columns, publication, partitioned, .. } = self;
+        let row = timeout(
+            TIMEOUT,
+            database.query_one(statement, &[tables, columns, publication, partitioned]),
+        )
+        .await;
         Ok(row.context("PostgreSQL does not answer")??)
     }
 
@@ -107,6 +143,8 @@ impl Probe {
             is_flushed: target <= row.get::<_, &str>(0).parse()?,
             has_unseen: unseen.is_some(),
             may_miss_others: unseen == Some(true),
+            unmapped: row.get(4),
+            would_pass_for_a_replica: would_pass_for_a_replica(row.get(5), &self.publication),
         })
     }
 
@@ -135,24 +173,48 @@ impl Probe {
         Ok(target)
     }
 
-    async fn until_in_force(&self, lsn: Lsn) -> Result<CommitInForce> {
+    async fn until_in_force(&self, lsn: Lsn) -> Result<Reached> {
         let mut progress = self.progress.clone();
-        let reached = *progress.wait_for(|it| it.is_some_and(|it| it.lsn >= lsn)).await?;
+        let reached =
+            progress.wait_for(|it| it.as_ref().is_some_and(|it| it.lsn >= lsn)).await?.clone();
         // No more than was asked for: a later commit may have altered a table, unseen so far.
-        Ok(CommitInForce { lsn, ..reached.expect("it has been waited for") })
+        Ok(Reached { lsn, ..reached.expect("it has been waited for") })
+    }
+
+    /// Returns once all up to `wanted` is in force, with whatever is missing from that.
+    async fn answer(&self, round: u64, wanted: Lsn) -> Result<FeedAnswer> {
+        let sight = self.clear_look(wanted).await?;
+        let unmapped = sight.unmapped.as_deref().map(gaps::of_partition);
+        let Reached { lsn, token, bad_rows, gaps, divergence } =
+            self.until_in_force(self.reachable(sight).await?).await?;
+        let held_back = divergence.iter().map(gaps::of_divergence);
+        Ok(FeedAnswer {
+            round,
+            in_force: CommitInForce { lsn, token, bad_rows },
+            server: Some(self.database.server.parse()?),
+            has_recovered: self.has_recovered,
+            gaps: held_back.chain(unmapped).chain(gaps.iter().cloned()).collect(),
+        })
     }
 
     /// Measures the lag until the catalog changes, or the database fails.
     pub(crate) async fn keep_measuring(&self) -> Result<()> {
+        let mut named = None;
         loop {
             let began = Instant::now();
-            let Sight { target: end, is_flushed, .. } = self.clear_look(Lsn(u64::MAX)).await?;
+            let Sight { target: end, is_flushed, unmapped, .. } =
+                self.clear_look(Lsn(u64::MAX)).await?;
+            if let Some(partition) = unmapped.as_ref().filter(|_| unmapped != named) {
+                tracing::error!("every wait fails, since {}", gaps::of_partition(partition).detail);
+            }
+            named = unmapped;
             // The database soon does that by itself, unless a transaction is left open.
             if timeout(BEAT, self.until_in_force(end)).await.is_err() && !is_flushed {
                 self.flush().await?;
             }
-            self.until_in_force(end).await?;
-            *self.as_of.lock() = Some(began);
+            if self.until_in_force(end).await?.divergence.is_none() && named.is_none() {
+                *self.as_of.lock() = Some(began);
+            }
             sleep(BEAT.saturating_sub(began.elapsed())).await;
         }
     }
@@ -166,12 +228,6 @@ pub(crate) async fn keep_reporting(
     probe: Arc<Probe>,
 ) -> Result<()> {
     let node = node.with_timeout(REPORT_TIMEOUT);
-    let server = Some(probe.database.server.parse()?);
-    let find = async |round, lsn| {
-        let sight = probe.clear_look(lsn).await?;
-        let in_force = probe.until_in_force(probe.reachable(sight).await?).await?;
-        anyhow::Ok(FeedAnswer { round, in_force, server })
-    };
     let mut pending: Option<Pin<Box<_>>> = None;
     let mut answer = None;
     loop {
@@ -182,12 +238,20 @@ pub(crate) async fn keep_reporting(
             pending = None;
         }
         let lag_ms = probe.as_of.lock().map(|it| it.elapsed().as_millis() as u64);
-        let bad_rows = probe.progress.borrow().map_or(0, |it| it.bad_rows);
-        let report =
-            FeedReport { source: source.clone(), claim, lag_ms, bad_rows, answer: answer.take() };
+        let reached = probe.progress.borrow().clone();
+        let bad_rows = reached.as_ref().map_or(0, |it| it.bad_rows);
+        let divergence = reached.and_then(|it| it.divergence);
+        let report = FeedReport {
+            source: source.clone(),
+            claim,
+            lag_ms,
+            bad_rows,
+            answer: answer.take(),
+            divergence,
+        };
         match node.report_feed(&report).await {
             Ok(FeedQuestion { round, lsn: Some(lsn) }) if pending.is_none() => {
-                pending = Some(Box::pin(find(round, lsn)))
+                pending = Some(Box::pin(probe.answer(round, lsn)))
             }
             Ok(_) => {}
             Err(error)

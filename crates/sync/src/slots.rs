@@ -8,7 +8,7 @@
 //! every running transaction, and so would never end while a commit waits for the feed.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use inforce_api::Lsn;
@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::error::SqlState;
 
-use crate::catalog::Layout;
-use crate::database::{Connection, TIMEOUT, Visible};
+use crate::catalog::{HARM, Layout};
+use crate::database::{Connection, TIMEOUT, Visible, promptly};
 use crate::stream::Step;
 use crate::wire::Wire;
 
@@ -39,6 +39,25 @@ const PUBLISHED: &str =
 const SLOT: &str = "SELECT coalesce(database = current_database(), false),
         CASE WHEN wal_status <> 'lost' AND restart_lsn IS NOT NULL THEN confirmed_flush_lsn::text END
     FROM pg_replication_slots WHERE slot_name = $1::text::name";
+
+/// Changes with the publication's settings, and with each table that it gains.
+const STATE: &str = "SELECT concat(p.xmin, '/', (SELECT sum(xmin::text::int8) FROM pg_publication_rel WHERE prpubid = p.oid))
+    FROM pg_publication p WHERE pubname = $1::text::name";
+
+/// The open transactions that may have written to a table before it was published as it is now. The slot's
+/// `catalog_xmin` passes a change to the catalog only once every writer from before it has ended.
+const EARLY_WRITERS: &str = "WITH locks AS (SELECT * FROM pg_locks WHERE granted)
+    SELECT DISTINCT own.transactionid::text FROM pg_replication_slots, pg_publication p
+        JOIN pg_publication_rel r ON prpubid = p.oid
+        JOIN locks t ON t.relation = prrelid AND t.mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
+            AND t.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        JOIN locks own ON own.virtualtransaction = t.virtualtransaction AND own.locktype = 'transactionid'
+    WHERE slot_name = $1::text::name AND pubname = slot_name
+        AND (age(p.xmin) BETWEEN 0 AND age(catalog_xmin) OR age(r.xmin) BETWEEN 0 AND age(catalog_xmin))";
+
+const ANY_IS_OPEN: &str = "SELECT EXISTS (SELECT FROM pg_locks WHERE transactionid::text = ANY($1) AND mode = 'ExclusiveLock' AND granted)";
+
+const OPEN_POLL: Duration = Duration::from_millis(20);
 
 /// Has the publication `name` include every change to these tables.
 pub(crate) async fn publish(database: &Connection, name: &str, layouts: &[Layout]) -> Result<()> {
@@ -70,6 +89,52 @@ pub(crate) async fn publish(database: &Connection, name: &str, layouts: &[Layout
         let advice = if is_locked { ", so cancel any commit that waits for this feed" } else { "" };
         anyhow::Error::new(error).context(format!("cannot run `{command}`{advice}"))
     })
+}
+
+/// Takes the tables out of the publication whose updates and deletions it makes fail, as after the loss of a key.
+pub(crate) async fn withdraw_harmed(database: &Connection, name: &str) -> Result<()> {
+    let harmed = format!(
+        "SELECT c.oid::regclass::text FROM pg_publication own JOIN pg_publication_rel ON prpubid = own.oid
+        JOIN pg_class c ON c.oid = prrelid WHERE own.pubname = $1::text::name AND relkind = 'r' AND {HARM} IS NOT NULL"
+    );
+    for table in database.query(&harmed, &[&name]).await? {
+        let command =
+            format!("ALTER PUBLICATION {name} DROP TABLE ONLY {}", table.get::<_, &str>(0));
+        match database.batch_execute(&format!("SET LOCAL lock_timeout = '1s'; {command}")).await {
+            Ok(()) => {
+                tracing::warn!("ran `{command}`, or that table's updates and deletions would fail")
+            }
+            Err(error) => tracing::error!(
+                "that table's updates and deletions fail until you run `{command}`: {:#}",
+                anyhow::Error::new(error)
+            ),
+        }
+    }
+    Ok(())
+}
+
+pub(crate) async fn state_of_publication(database: &Connection, name: &str) -> Result<String> {
+    Ok(database.query_one(STATE, &[&name]).await?.get(0))
+}
+
+/// The stream lacks what a transaction wrote to a table before somebody published it, so a snapshot must show that.
+pub(crate) async fn outwait_early_writers(database: &Connection, name: &str) -> Result<()> {
+    let writers = promptly(async { Ok(database.query(EARLY_WRITERS, &[&name]).await?) }).await?;
+    let writers = Vec::from_iter(writers.iter().map(|it| it.get::<_, &str>(0)));
+    let mut warn_at = Instant::now() + Duration::from_secs(1);
+    while promptly(async { Ok(database.query_one(ANY_IS_OPEN, &[&writers]).await?.get(0)) }).await?
+    {
+        if Instant::now() >= warn_at {
+            warn_at += Duration::from_secs(60);
+            tracing::warn!(
+                "waiting for the transactions {}, which may be older than the publication, so \
+                 cancel any commit that waits for this feed",
+                writers.join(", ")
+            );
+        }
+        sleep(OPEN_POLL).await;
+    }
+    Ok(())
 }
 
 pub(crate) async fn drop_lasting(database: &Connection, name: &str) -> Result<()> {

@@ -96,8 +96,7 @@ impl Source {
 
     /// Those that it maps, as `type#relation`.
     pub(crate) fn relations(&self) -> Result<Vec<Name>> {
-        let all =
-            self.tables().map(|it| Name::new(format!("{}#{}", it.object.kind(), it.relation)));
+        let all = self.tables().map(|it| Name::new(it.owned()));
         Ok(all.collect::<Result<BTreeSet<_>, _>>()?.into_iter().collect())
     }
 
@@ -137,6 +136,11 @@ impl Table {
     fn check(&self) -> Result<()> {
         Tuple::parse(&self.user.example(), &self.relation, &self.object.example())?;
         Ok(())
+    }
+
+    /// The relation that it maps, as `type#relation`.
+    pub(crate) fn owned(&self) -> String {
+        format!("{}#{}", self.object.kind(), self.relation)
     }
 
     /// Those that [`tuple_of`](Self::tuple_of) needs, in its order.

@@ -9,6 +9,7 @@ use bytes::{Buf, Bytes};
 use inforce_api::Lsn;
 use tokio::time::timeout;
 
+use crate::history::Witness;
 use crate::wire::Inbox;
 
 /// The feed asks for a sign of life every second.
@@ -46,6 +47,14 @@ pub(crate) struct Step {
     pub(crate) commit: Option<(u32, Lsn)>,
     pub(crate) changes: Vec<RowChange>,
     pub(crate) end: Lsn,
+    /// When it committed, in PostgreSQL's microseconds, or else 0.
+    time: u64,
+}
+
+impl Step {
+    pub(crate) fn witness(&self) -> Witness {
+        Witness { end: self.end, time: self.time }
+    }
 }
 
 pub(crate) struct Stream {
@@ -71,7 +80,7 @@ impl Stream {
                 b'k' if self.open.is_some() => {}
                 b'k' => {
                     let end = Lsn(body.try_get_u64()?);
-                    return Ok(Step { commit: None, changes: Vec::new(), end });
+                    return Ok(Step { commit: None, changes: Vec::new(), end, time: 0 });
                 }
                 b'w' => {
                     take(&mut body, 24)?;
@@ -95,7 +104,8 @@ impl Stream {
                 message.try_get_u8()?;
                 let (xid, changes) = self.open.take().context(OUTSIDE)?;
                 let commit = Some((xid, Lsn(message.try_get_u64()?)));
-                return Ok(Some(Step { commit, changes, end: Lsn(message.try_get_u64()?) }));
+                let end = Lsn(message.try_get_u64()?);
+                return Ok(Some(Step { commit, changes, end, time: message.try_get_u64()? }));
             }
             b'R' => {
                 let oid = message.try_get_u32()?;

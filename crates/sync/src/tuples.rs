@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use crate::catalog::Layout;
 use crate::effect::Effect;
+use crate::gaps::BadRows;
 use crate::source::Source;
 
 /// The bad rows that are named in the log after one read of the tables, or one transaction.
@@ -153,7 +154,7 @@ pub(crate) struct Tuples {
     standing: HashMap<Key, Support>,
     /// Once changes are [tracked](Self::track), the end that each touched tuple had before.
     touched: Option<HashMap<Key, Option<End>>>,
-    pub(crate) bad_rows: u64,
+    pub(crate) bad_rows: BadRows,
     /// Those that nobody has been told of yet.
     pub(crate) unreported: Vec<BadRow>,
 }
@@ -169,10 +170,11 @@ impl Tuples {
                     self.standing.entry(key).and_modify(|it| it.add(end)).or_insert(new);
                 }
                 Err(cause) => {
-                    self.bad_rows += 1;
+                    let key = layout.key_of(values);
+                    self.bad_rows.add(table, &key, &cause);
                     let table = table.name.clone();
                     let cause = format!("{cause:#}");
-                    self.unreported.push(BadRow { table, key: layout.key_of(values), cause });
+                    self.unreported.push(BadRow { table, key, cause });
                 }
             }
         }
@@ -180,11 +182,9 @@ impl Tuples {
 
     /// The same for one that has gone.
     pub(crate) fn remove(&mut self, source: &Source, layout: &Layout, values: &[Option<&str>]) {
-        for (_, tuple) in source.tuples_of(layout, values) {
-            let Ok((key, end)) = tuple else {
-                self.bad_rows -= 1;
-                continue;
-            };
+        for (table, tuple) in source.tuples_of(layout, values) {
+            let forget = |cause| self.bad_rows.remove(table, &layout.key_of(values), &cause);
+            let Ok((key, end)) = tuple.map_err(forget) else { continue };
             self.touch(&key);
             let Entry::Occupied(mut support) = self.standing.entry(key) else {
                 unreachable!("only a row that was added is removed");
@@ -220,6 +220,13 @@ impl Tuples {
     /// Notes from now on which tuples change.
     pub(crate) fn track(&mut self) {
         self.touched = Some(HashMap::default());
+    }
+
+    /// Each tuple whose end has changed since the changes were last taken, with the old end and the new.
+    pub(crate) fn shifts(&self) -> Vec<crate::course::Shift> {
+        let touched = self.touched.iter().flatten();
+        let shifts = touched.map(|(key, &before)| (key.clone(), before, self.end_of(key)));
+        shifts.filter(|(_, before, end)| before != end).collect()
     }
 
     pub(crate) fn touched(&self) -> usize {

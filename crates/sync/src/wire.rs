@@ -34,6 +34,12 @@ pub(crate) struct ServerError {
     message: String,
 }
 
+impl ServerError {
+    pub(crate) fn is_missing_file(&self) -> bool {
+        self.code == "58P01"
+    }
+}
+
 pub(crate) struct Wire {
     pub(crate) inbox: Inbox,
     pub(crate) outbox: Outbox,
@@ -47,17 +53,13 @@ pub(crate) struct Inbox {
 pub(crate) struct Outbox(WriteHalf<Box<dyn Socket>>);
 
 impl Wire {
-    /// Connects to the host of `config` that has this index, and signs in.
-    pub(crate) async fn connect(
-        config: &Config,
-        nth: usize,
-        tls: MakeRustlsConnect,
-    ) -> Result<Self> {
+    /// Connects to the one host of `config`, and signs in.
+    pub(crate) async fn connect(config: &Config, tls: MakeRustlsConnect) -> Result<Self> {
         ensure!(
             config.get_channel_binding() != ChannelBinding::Require,
             "the feed cannot honour channel_binding=require; it verifies the certificate instead"
         );
-        let (socket, outbox) = tokio::io::split(open(config, nth, tls).await?);
+        let (socket, outbox) = tokio::io::split(open(config, tls).await?);
         let mut wire =
             Self { inbox: Inbox { socket, buffer: BytesMut::new() }, outbox: Outbox(outbox) };
         let user = config.get_user().context("the connection string names no user")?;
@@ -72,7 +74,7 @@ impl Wire {
         let given = parameters.into_iter().filter_map(|(name, value)| Some((name, value?)));
         wire.outbox.send(|it| frontend::startup_message(given, it)).await?;
         wire.sign_in(user, config.get_password()).await?;
-        while wire.inbox.next().await?.0 != b'Z' {}
+        wire.until_ready().await?;
         Ok(wire)
     }
 
@@ -117,19 +119,32 @@ impl Wire {
 
     /// Runs `statements`, and gives the first value of the last row, or else an empty text.
     pub(crate) async fn query(&mut self, statements: &str) -> Result<String> {
+        Ok(self.row(statements).await?.into_iter().next().unwrap_or_default())
+    }
+
+    /// The same with all its values.
+    pub(crate) async fn row(&mut self, statements: &str) -> Result<Vec<String>> {
         self.outbox.send(|it| frontend::query(statements, it)).await?;
-        let mut value = String::new();
+        let mut values = Vec::new();
         loop {
             match self.inbox.next().await? {
                 (b'D', mut row) => {
-                    row.try_get_u16()?;
-                    let length = row.try_get_i32()?.max(0) as usize;
-                    value = String::from_utf8_lossy(row.get(..length).unwrap_or_default()).into();
+                    values.clear();
+                    for _ in 0..row.try_get_u16()? {
+                        let length = (row.try_get_i32()?.max(0) as usize).min(row.len());
+                        values.push(String::from_utf8_lossy(&row.split_to(length)).into());
+                    }
                 }
-                (b'Z', _) => return Ok(value),
+                (b'Z', _) => return Ok(values),
                 _ => {}
             }
         }
+    }
+
+    /// Returns once PostgreSQL takes the next command.
+    pub(crate) async fn until_ready(&mut self) -> Result<()> {
+        while self.inbox.next().await?.0 != b'Z' {}
+        Ok(())
     }
 
     /// Sends a `command` that starts a stream.
@@ -140,16 +155,15 @@ impl Wire {
     }
 }
 
-async fn open(config: &Config, nth: usize, mut tls: MakeRustlsConnect) -> Result<Box<dyn Socket>> {
-    let ports = config.get_ports();
-    let port = ports.get(nth).or(ports.first()).copied().unwrap_or(DEFAULT_PORT);
-    let name = match &config.get_hosts()[nth] {
+async fn open(config: &Config, mut tls: MakeRustlsConnect) -> Result<Box<dyn Socket>> {
+    let port = config.get_ports().first().copied().unwrap_or(DEFAULT_PORT);
+    let name = match &config.get_hosts()[0] {
         Host::Tcp(name) => name,
         Host::Unix(dir) => {
             return Ok(Box::new(UnixStream::connect(dir.join(format!(".s.PGSQL.{port}"))).await?));
         }
     };
-    let mut socket = match config.get_hostaddrs().get(nth) {
+    let mut socket = match config.get_hostaddrs().first() {
         Some(&address) => TcpStream::connect((address, port)).await?,
         None => TcpStream::connect((name.as_str(), port)).await?,
     };
@@ -214,11 +228,17 @@ impl Outbox {
         self.0.flush().await
     }
 
-    /// Says that all before `lsn` is written, flushed and applied. Commits that wait for it then return.
-    pub(crate) async fn confirm(&mut self, lsn: Lsn, wants_reply: bool) -> io::Result<()> {
+    /// Says what is written, and what is flushed and applied. Commits that wait for it then return,
+    /// unless `flushed` is zero: PostgreSQL takes such a stream for no standby.
+    pub(crate) async fn confirm(
+        &mut self,
+        written: Lsn,
+        flushed: Lsn,
+        wants_reply: bool,
+    ) -> io::Result<()> {
         let mut update = vec![b'r'];
         // The last is this machine's time, which PostgreSQL only shows.
-        [lsn.0, lsn.0, lsn.0, 0].into_iter().for_each(|it| update.put_u64(it));
+        [written.0, flushed.0, flushed.0, 0].into_iter().for_each(|it| update.put_u64(it));
         update.put_u8(wants_reply.into());
         self.send(|it| frontend::CopyData::new(&update[..]).map(|data| data.write(it))).await
     }

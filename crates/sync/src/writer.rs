@@ -47,6 +47,8 @@ pub(crate) struct Writer<'a> {
     pub(crate) claim: Position,
     /// That of the latest write.
     pub(crate) token: Token,
+    /// What each request says of its place in the database's history.
+    pub(crate) mark: Option<Name>,
     lsn: Lsn,
     /// The tuples that the nodes have refused, and why.
     refused: BTreeMap<Key, String>,
@@ -78,6 +80,7 @@ impl<'a> Writer<'a> {
             nodes: nodes.in_history(reply.token.origin),
             claim: reply.position,
             token: reply.token,
+            mark: None,
             lsn: Lsn(0),
             refused: BTreeMap::new(),
             retried: Bound::Unbounded,
@@ -230,7 +233,12 @@ impl<'a> Writer<'a> {
 
     /// No later request may be sent while this one's outcome is unknown, except under a new claim.
     async fn request(&self, changes: &[Wanted], lsn: Lsn) -> Result<Token, Error> {
-        let advance = Change::AdvanceSource { source: self.source.name(), claim: self.claim, lsn };
+        let advance = Change::AdvanceSource {
+            source: self.source.name(),
+            claim: self.claim,
+            lsn,
+            mark: self.mark.clone(),
+        };
         let request = WriteRequest::new(
             [advance].into_iter().chain(changes.iter().map(|it| self.change(it))).collect(),
         );

@@ -186,12 +186,12 @@ func write(config inforce.AdminConfig, id string, words []string) string {
 	return fmt.Sprintf("in_force %d %s %s", receipt.Position, receipt.Token, receipt.Created)
 }
 
-func commit(config inforce.AdminConfig, source, lsn string) string {
+func commit(config inforce.AdminConfig, source, server string) string {
 	admin, err := newAdmin(config)
 	if err != nil {
 		return failure(err)
 	}
-	done, err := admin.WaitForCommit(context.Background(), source, lsn)
+	done, err := admin.WaitForCommit(context.Background(), source, server)
 	if err != nil {
 		return failure(err)
 	}

@@ -153,7 +153,7 @@ final class Driver {
 
   String commit(List<String> words) throws InterruptedException {
     var admin = admin(words.get(2), words.get(1), Duration.ofSeconds(30));
-    var done = admin.waitForCommit(words.get(3), words.get(4).isEmpty() ? null : words.get(4));
+    var done = admin.waitForCommit(words.get(3), words.get(4));
     return done.lsn() + " " + done.token() + " " + done.badRows();
   }
 

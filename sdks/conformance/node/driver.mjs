@@ -97,9 +97,9 @@ const commands = {
     return `in_force ${receipt.position} ${receipt.token} ${receipt.created ?? ""}`;
   },
 
-  async commit(bearer, urls, source, lsn) {
+  async commit(bearer, urls, source, server) {
     const admin = urls === "fake" ? fake.admin : new Admin(urls.split(","), bearer);
-    const commit = await admin.waitForCommit(source, lsn || undefined);
+    const commit = await admin.waitForCommit(source, server);
     return `${commit.lsn} ${commit.token} ${commit.badRows}`;
   },
 

@@ -190,8 +190,8 @@ def write(timeout_ms: str, bearer: str, urls: str, id: str, *words: str) -> str:
     return f"in_force {receipt.position} {receipt.token} {receipt.created or ''}"
 
 
-def commit(bearer: str, urls: str, source: str, lsn: str) -> str:
-    done = admin(urls, bearer, 30).wait_for_commit(source, lsn or None)
+def commit(bearer: str, urls: str, source: str, server: str) -> str:
+    done = admin(urls, bearer, 30).wait_for_commit(source, server)
     return f"{done.lsn} {done.token} {done.bad_rows}"
 
 

@@ -387,6 +387,9 @@ export interface WriteOptions {
   signal?: AbortSignal;
 }
 
+/** Run inside a transaction, it gives what `waitForCommit` needs, and makes the commit durable. */
+export const NAME_THE_SERVER: string;
+
 /** Fails over between nodes, and retries a write under one idempotency key. */
 export class Admin {
   /** A write takes at most `timeoutMs`, by default 30 s. NODE_EXTRA_CA_CERTS adds authorities. */
@@ -394,12 +397,12 @@ export class Admin {
   /** Makes the changes at one position, and resolves once they are in force everywhere. */
   write(changes: readonly Change[], options?: WriteOptions): Promise<Receipt>;
   /**
-   * Resolves once a commit of a database that `inforce sync` follows is in force everywhere. `lsn` is what
-   * `SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time())`
-   * gave after it, on the same connection. Without one, this waits for all that the feed's server has committed
-   * so far. `badRows` counts the source's rows that give no tuple although they should.
+   * Resolves once a commit of a database that `inforce sync` follows is in force everywhere. `server` is what
+   * `NAME_THE_SERVER` gave inside the transaction. After a conflict the commit may have been lost. After
+   * `precondition_failed` it stands, but a row could not be followed, or a session may still be open.
+   * `badRows` counts the source's rows that give no tuple although they should. None could keep anybody out.
    */
-  waitForCommit(source: string, lsn?: string): Promise<{ readonly lsn: string; readonly token: string; readonly badRows: number }>;
+  waitForCommit(source: string, server: string): Promise<{ readonly lsn: string; readonly token: string; readonly badRows: number }>;
 }
 
 /** For unit tests: an empty cluster of its own, with the real evaluator. It needs no agent. */

@@ -6,7 +6,7 @@ if cache.check("ana", "read", "ward/4"):  # raises NotCurrent rather than guess
 """
 
 from inforce import change
-from inforce._admin import Admin
+from inforce._admin import NAME_THE_SERVER, Admin
 from inforce._cache import Cache
 from inforce._errors import BadArgument, Denied, InforceError, NotCurrent, Unanswerable, WriteError
 from inforce._fake import Fake
@@ -16,6 +16,7 @@ from inforce._plan import Field, Link, Parent, Plan, Sql
 from inforce._receipt import Commit, Covered, Finding, Holds, Receipt
 
 __all__ = [
+    "NAME_THE_SERVER",
     "Admin",
     "BadArgument",
     "Cache",

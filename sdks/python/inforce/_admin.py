@@ -59,9 +59,16 @@ class _Request:
         return result
 
 
+NAME_THE_SERVER = (
+    "SELECT extract(epoch FROM pg_postmaster_start_time())::text FROM set_config("
+    "'synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'local'), true)"
+)
+"""Run inside a transaction, it gives what `wait_for_commit` needs, and makes the commit durable."""
+
+
 class _Wait:
-    def __init__(self, source: str, lsn: str | None) -> None:
-        self.body = json.dumps({"source": source, "lsn": lsn}).encode()
+    def __init__(self, source: str, server: str) -> None:
+        self.body = json.dumps({"source": source, "server": server}).encode()
 
     def write(self, timeout: float, on_end: Callable[[Result], None]) -> Write:
         # However the wait fails, the commit may be in force.
@@ -135,21 +142,20 @@ class Admin:
         request = _Request(changes, id, reason, refuse, waive, dry_run)
         return request.receipt(await self._deliver_async(request))
 
-    def wait_for_commit(self, source: str, lsn: str | None = None) -> Commit:
+    def wait_for_commit(self, source: str, server: str) -> Commit:
         """Returns once a commit of a database that `inforce sync` follows is in force everywhere.
 
-        `lsn` is what `SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM
-        pg_postmaster_start_time())` gave after the commit, on the same connection. Without it, this
-        waits for all that the feed's server has committed so far. After a conflict the commit may
-        have been lost. After another `WriteError` it stands: wait again.
+        `server` is what `NAME_THE_SERVER` gave inside the transaction. After a conflict the commit
+        may have been lost. After `precondition_failed` it stands, but a row could not be followed,
+        or a session may still be open. After another `WriteError`, wait again.
         """
-        wait = _Wait(source, lsn)
+        wait = _Wait(source, server)
         return wait.commit(self._deliver(wait))
 
     @must_await
-    async def wait_for_commit_async(self, source: str, lsn: str | None = None) -> Commit:
+    async def wait_for_commit_async(self, source: str, server: str) -> Commit:
         """`wait_for_commit`, for an event loop."""
-        wait = _Wait(source, lsn)
+        wait = _Wait(source, server)
         return wait.commit(await self._deliver_async(wait))
 
     def _deliver(self, request: _Request | _Wait) -> Result:

@@ -104,7 +104,7 @@ class Commit:
     token: str
     """What a check can demand with `at_least`."""
     bad_rows: int
-    """The source's rows that give no tuple although they should, whichever commit wrote them."""
+    """The source's rows that give no tuple although they should. None could keep anybody out."""
 
 
 def read_commit(reply: dict[str, Any]) -> Commit:

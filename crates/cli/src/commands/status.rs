@@ -11,7 +11,7 @@ use inforce_protocol::UNKNOWN_SERVERS;
 
 use crate::connection::Connection;
 use crate::failure::TRY_AGAIN;
-use crate::output::{Output, alarm, harmless, table, word};
+use crate::output::{Output, alarm, count, harmless, table, word};
 use crate::wording::MEGABYTE;
 
 const SEALED: &str = "SEALED: This cluster answers checks, but takes no change, not even a \
@@ -55,6 +55,7 @@ pub(crate) async fn run(args: Args, output: Output) -> Result<ExitCode> {
         .chain(parts)
         .chain(slowest_writes(&status))
         .chain(sources(&status))
+        .chain(diverged_sources(&status))
         .chain(missing_servers(&status))
         .chain(older_servers(&status))
         .chain(older_sdks(&status))
@@ -169,6 +170,17 @@ fn sources(status: &Status) -> Option<String> {
     });
     let listed = table(["SOURCE", "HEARD", "LAG", "LAST WRITE", "BAD ROWS", "OWNS"], rows);
     (!status.sources.is_empty()).then(|| listed.to_string())
+}
+
+fn diverged_sources(status: &Status) -> impl Iterator<Item = String> {
+    status.sources.iter().filter_map(|it| {
+        let held_back = count(it.divergence.as_ref()?.held_back, "change");
+        Some(format!(
+            "WARNING: The database of {} lacks commits that have been in force. Its feed only takes \
+             access away, and holds back {held_back}. See them with `inforce sync FILE --dry-run`.",
+            harmless(&it.name)
+        ))
+    })
 }
 
 fn missing_servers(status: &Status) -> Option<String> {

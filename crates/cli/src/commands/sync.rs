@@ -4,12 +4,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use inforce_api::Timestamp;
+use inforce_api::{Divergence, Timestamp};
 use inforce_sync::{BadRow, Comparison, Difference, Fact, Source};
 
 use crate::connection::Connection;
 use crate::failure::{BadInput, NOT_VERIFIED};
-use crate::output::{Output, count, harmless, one_line};
+use crate::output::{Output, count, harmless, one_line, warn};
 use crate::runtime::block_on;
 use crate::startup::{become_member, told_to_stop};
 
@@ -57,11 +57,19 @@ pub(crate) fn run(args: Args, output: Output) -> Result<ExitCode> {
 async fn compare(source: &Source, connection: &Connection, output: Output) -> Result<ExitCode> {
     let comparison = inforce_sync::compare(source, &connection.client()?).await?;
     output.show(&comparison, describe(&comparison))?;
+    if let Some(Divergence { server, .. }) = &comparison.divergence {
+        warn(format_args!(
+            "warning: the database lacks commits that have been in force, so the feed holds these \
+             changes back. They may undo revocations: repeat those in the database first. Then run:\n  \
+             inforce source accept {} {server}",
+            source.name()
+        ));
+    }
     let agrees = comparison.differences.is_empty() && comparison.bad_rows.is_empty();
     Ok(if agrees { ExitCode::SUCCESS } else { NOT_VERIFIED.into() })
 }
 
-fn describe(Comparison { rows, same, differences, bad_rows }: &Comparison) -> String {
+fn describe(Comparison { rows, same, differences, bad_rows, .. }: &Comparison) -> String {
     let bad = bad_rows.iter().map(|BadRow { table, key, cause }| {
         one_line(&format!("bad row of {table}, with {key}: {cause}"))
     });

@@ -1,10 +1,13 @@
 //! `inforce sync` against a real PostgreSQL.
 
 mod confirmations;
+mod failovers;
 mod faults;
 mod feed;
+mod newest;
 mod postgres;
 mod scene;
+mod verdicts;
 
 use std::fs;
 

@@ -147,11 +147,16 @@ impl Api {
         let writer = self.node.writer.clone();
         let actor = caller.0.clone();
         let has_sources = self.node.credentials.cluster_version() >= Version::FOURTH;
+        let keeps_marks = self.keeps_marks();
         Ok(move |request: &WriteRequest| {
             // V1: a node of release 0.3 could not read the entry.
             let is_of_source = |it| matches!(Op::from(it), Op::Source { .. });
             if !has_sources && request.changes.iter().any(is_of_source) {
                 return Err(unavailable("sources need every node and relay to run release 0.4"));
+            }
+            let has_mark = |it: &Change| matches!(it, Change::AdvanceSource { mark: Some(_), .. });
+            if !keeps_marks && request.changes.iter().any(has_mark) {
+                return Err(unavailable("a mark needs every node and relay to run release 0.5"));
             }
             // The log refuses a model that does not come alone.
             let model = match &request.changes[..] {

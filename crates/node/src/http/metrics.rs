@@ -218,6 +218,9 @@ fn add_status(scrape: &mut Scrape, status: &Status) {
         "Rows of sources that give no tuple although they should",
         bad_rows,
     );
+    let diverged = status.sources.iter().filter(|it| it.divergence.is_some()).count();
+    let help = "Sources whose database lacks commits that have been in force";
+    scrape.gauge("sources_diverged", help, diverged as u64);
     let outage = status.outage.is_some();
     scrape.gauge("outage", "1 if no server seems able to answer checks", outage.into());
     scrape.gauge("caches_delaying", "Caches that a write waits for", status.delaying.len() as u64);

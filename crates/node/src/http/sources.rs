@@ -1,8 +1,9 @@
 //! `/v1/sources`: what a feed needs of the nodes, and an application's wait for its commit.
 //!
-//! Sources are changed through `/v1/changes`. Nothing here goes into the log.
+//! Sources are changed through `/v1/changes`. Nothing here changes the state.
 
 mod feeds;
+mod verdict;
 
 use std::time::Duration;
 
@@ -10,12 +11,13 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use inforce_api::{
-    CommitInForce, CommitWait, FeedAnswer, FeedQuestion, FeedReport, Lsn, Name, PageSize, Problem,
-    ProblemKind, Rights, SourceList, SourceName, SourceQuery, SourceRelations, SourceStatus,
-    SourceTuplesQuery, TuplesPage,
+    CommitInForce, CommitWait, Commits, FeedQuestion, FeedReport, Lsn, Name, NoServer, PageSize,
+    Problem, ProblemKind, Rights, SourceList, SourceName, SourceQuery, SourceRelations,
+    SourceStatus, SourceTuplesQuery, TuplesPage,
 };
 use inforce_http::{Failures, Query};
 use inforce_ledger::{Pin, Selection, Source};
+use inforce_protocol::Version;
 use inforce_rights::{Need, Refusal, may_feed};
 use tokio::time::timeout;
 
@@ -95,7 +97,8 @@ pub(super) async fn relations(
 /// Wait until a commit of a source's database is in force
 ///
 /// Any administrator may ask, even one without a right. After a 503 the commit still stands, and
-/// may not be in force yet: ask again. After a 409 it may have been lost.
+/// may not be in force yet: ask again. After a 409 it may have been lost. After a 412 it stands, but
+/// a row could not be followed, or a session may still be open.
 #[utoipa::path(
     post,
     path = "/v1/sources/wait",
@@ -108,7 +111,7 @@ pub(super) async fn wait(
     body: Body,
 ) -> Result<Json<CommitInForce>, Problem> {
     let rights = api.admit(&caller, Need::Nothing).await?;
-    let CommitWait { source: name, lsn } = api.bodies.json(body).await?;
+    let CommitWait { source: name, server } = api.bodies.json(body).await?;
     if api.source(&name).is_none() {
         api.node.reader.refresh_rights().await.map_err(unavailable)?;
     }
@@ -117,35 +120,19 @@ pub(super) async fn wait(
         let pin = api.node.reader.pin_applied().await.pin;
         source.take_if(|source| owned.iter().all(|it| pin.store_id(it) != Some(&*source.store)));
     }
-    source.ok_or_else(|| Refusal::NoSuch("source".into()))?;
-    let named = lsn.and_then(|it| it.server);
-    let lsn = lsn.map(|it| it.lsn);
-    let answered = timeout(WAIT_TIMEOUT, api.feeds.wait(&name, lsn)).await;
-    let Ok(Ok(FeedAnswer { in_force, server, .. })) = answered else {
-        return Err(unavailable(format!(
-            "the feed of {name} has not caught up, or does not run: the commit may not be in force"
-        )));
+    let source = source.ok_or_else(|| Refusal::NoSuch("source".into()))?;
+    let commits = server.ok_or_else(|| Problem::bad_request(NoServer))?;
+    let lsn = if let Commits::Before(lsn, _) = commits { Some(lsn) } else { None };
+    let judged = async {
+        let answer = api.feeds.wait(&name, lsn).await.ok()?;
+        Some(api.judge_wait(&name, &source, commits, answer).await)
     };
-    if named.is_some() && named != server {
-        return Err(Problem::new(
-            ProblemKind::Conflict,
-            format!(
-                "the feed of {name} follows another server than gave that LSN, or the server has \
-                 restarted: see that the rows have the commit, and wait for a new LSN. If that \
-                 fails too, the feed follows a server that has been replaced"
-            ),
-        ));
-    }
-    match lsn.filter(|&it| it > in_force.lsn) {
-        None => Ok(Json(in_force)),
-        Some(lsn) => Err(Problem::new(
-            ProblemKind::Conflict,
-            format!(
-                "the database of {name} has not reached {lsn}: that is of another database, or a \
-                 failover has lost the commit"
-            ),
-        )),
-    }
+    let verdict = timeout(WAIT_TIMEOUT, judged).await.ok().flatten().ok_or_else(|| {
+        unavailable(format!(
+            "the feed of {name} has not caught up, or does not run: the commit may not be in force"
+        ))
+    })?;
+    verdict.map(Json)
 }
 
 /// Report as a source's feed
@@ -198,9 +185,17 @@ impl Api {
                 heard_ms_ago: health.silence.map(|it| it.as_millis() as u64),
                 lag_ms: health.lag.as_millis() as u64,
                 bad_rows: health.bad_rows,
+                mark: source.mark.as_deref().and_then(|it| Name::new(it).ok()),
+                keeps_marks: self.keeps_marks(),
+                divergence: health.divergence,
             })
         };
         applied.sources.iter().filter_map(describe).collect()
+    }
+
+    /// V1: a node of release 0.4 could not read an advance that has a mark.
+    pub(super) fn keeps_marks(&self) -> bool {
+        self.node.credentials.cluster_version() >= Version::FIFTH
     }
 
     fn source(&self, name: &str) -> Option<Source> {

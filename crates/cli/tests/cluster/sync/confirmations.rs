@@ -1,10 +1,10 @@
 //! What the feed must not confirm: a commit whose effect the stream does not tell, or that it does not follow.
 
 use std::fs;
-use std::time::Duration;
 
-use inforce_api::{CommitWait, Grant, ProblemKind, ServerLsn};
+use inforce_api::Grant;
 use inforce_local::Process;
+use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use tokio_postgres::Client;
@@ -12,7 +12,7 @@ use tokio_postgres::Client;
 use super::postgres::{END_OF_LOG, Postgres};
 use super::scene::{BLOCKS, Scene};
 use super::{SHIFTS, TABLE};
-use crate::harness::{Answer, TIMEOUT, Worker, eventually, logged};
+use crate::harness::{Answer, TIMEOUT, Worker, eventually, logged, reply};
 
 const ANA: &str = "user:ana nurse ward:4";
 const ADD_ANA: &str = "INSERT INTO shifts (nurse, ward) VALUES ('ana', 4)";
@@ -230,7 +230,8 @@ async fn a_refused_tuple_does_not_keep_its_old_expiry() {
     let shorten = "UPDATE shifts SET ends = '2001-01-01Z' WHERE nurse = 'ana';
         UPDATE shifts SET ends = '2099-01-01Z' WHERE nurse = 'bo';
         UPDATE bans SET ends = CASE who WHEN 'cy' THEN '2099-01-01Z'::timestamptz ELSE '2001-01-01Z' END";
-    assert_eq!(scene.commit(shorten).await.bad_rows, 4);
+    scene.wait_after(shorten).await.ended(3, "which a row of bans gives");
+    eventually("all count", async || scene.metric("source_bad_rows").await == 4.0).await;
     feed.kill();
     assert_eq!(scene.tuples().await, ["user:cy blocked ward:4", "user:cy nurse ward:4"]);
     cluster.inforce("model write ehr model.json").run().await.ended(0, "");
@@ -308,37 +309,48 @@ async fn a_commit_that_gives_its_table_a_child_is_not_confirmed() {
     }
 }
 
-fn end_of_log(database: &Postgres) -> ServerLsn {
-    database.run(END_OF_LOG).parse().unwrap()
-}
-
-/// Ana's shift has been deleted, so a wait that succeeds must have put that in force.
-async fn wait_for_the_deletion(scene: &Scene, lsn: ServerLsn) {
-    let client = scene.cluster.client.clone().with_timeout(Duration::from_secs(10));
-    let wait = CommitWait { source: "rota".parse().unwrap(), lsn: Some(lsn) };
-    match client.wait_for_commit(&wait).await {
-        Ok(_) => assert_eq!(scene.tuples().await, [""; 0], "the wait has succeeded"),
-        Err(error) => assert_eq!(error.kind(), Some(ProblemKind::Conflict), "{error}"),
+/// Ana's shift has been deleted on a server that the feed does not follow, so no form of wait may succeed.
+async fn no_wait_succeeds(scene: &Scene, end_of_log: &str) {
+    let (lsn, server) = end_of_log.split_once('@').unwrap();
+    let wait = async |body: Value| {
+        let request = scene.cluster.http(0, Method::POST, "/v1/sources/wait");
+        reply(request.json(&body)).await.0
+    };
+    scene.wait_after("SELECT").await.succeeded();
+    for bare in [json!({"source": "rota"}), json!({"source": "rota", "lsn": lsn})] {
+        assert_eq!(wait(bare).await, 400);
     }
+    scene.cluster.inforce("source wait rota").run().await.ended(3, "confirms no commit");
+    for named in [end_of_log, server] {
+        scene
+            .cluster
+            .inforce(&format!("source wait rota {named}"))
+            .run()
+            .await
+            .ended(1, "another server");
+    }
+    assert_eq!(scene.tuples().await, [ANA]);
 }
 
-async fn lose_a_commit(given: fn(ServerLsn) -> ServerLsn) {
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+async fn a_wait_fails_for_a_commit_that_a_failover_has_lost() {
     let mut scene = Scene::start(0).await;
     scene.database.run(ADD_ANA);
     scene.database.run("DELETE FROM shifts");
-    let lost = end_of_log(&scene.database);
+    let lost = scene.database.run(END_OF_LOG);
     scene.replace_database().await;
     scene.database.run(&format!("{ADD_ANA}; SELECT pg_switch_wal()"));
     let _feed = scene.feed("one").await;
-    wait_for_the_deletion(&scene, given(lost)).await;
+    no_wait_succeeds(&scene, &lost).await;
 
-    scene.database.run("DELETE FROM shifts");
-    let again = format!("source wait rota {}", scene.database.run(END_OF_LOG));
-    scene.cluster.inforce(&again).run().await.ended(0, "in force up to");
+    scene.wait_after("DELETE FROM shifts").await.ended(0, "in force up to");
     assert_eq!(scene.tuples().await, [""; 0]);
 }
 
-async fn commit_on_a_successor(given: fn(ServerLsn) -> ServerLsn) {
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+async fn a_wait_fails_while_the_feed_follows_a_replaced_primary() {
     let scene = Scene::start(0).await;
     scene.database.run(ADD_ANA);
     let _feed = scene.feed("one").await;
@@ -346,33 +358,7 @@ async fn commit_on_a_successor(given: fn(ServerLsn) -> ServerLsn) {
     successor.run(&format!("{TABLE} {ADD_ANA}"));
     successor.run("DELETE FROM shifts");
     scene.database.run("SELECT pg_switch_wal()");
-    wait_for_the_deletion(&scene, given(end_of_log(&successor))).await;
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
-async fn a_wait_fails_for_a_commit_that_a_failover_has_lost() {
-    lose_a_commit(|it| it).await;
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
-async fn a_wait_fails_while_the_feed_follows_a_replaced_primary() {
-    commit_on_a_successor(|it| it).await;
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
-#[should_panic(expected = "the wait has succeeded")]
-async fn known_issue_a_wait_that_names_no_server_succeeds_for_a_lost_commit() {
-    lose_a_commit(|it| ServerLsn { server: None, ..it }).await;
-}
-
-#[tokio::test]
-#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
-#[should_panic(expected = "the wait has succeeded")]
-async fn known_issue_a_wait_that_names_no_server_goes_by_a_replaced_primary() {
-    commit_on_a_successor(|it| ServerLsn { server: None, ..it }).await;
+    no_wait_succeeds(&scene, &successor.run(END_OF_LOG)).await;
 }
 
 #[tokio::test]

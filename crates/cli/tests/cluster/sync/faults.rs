@@ -6,7 +6,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use inforce_api::{CommitWait, Grant};
+use inforce_api::{CommitWait, Grant, NAME_THE_SERVER, ProblemKind};
 use inforce_local::Process;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -142,7 +142,7 @@ fn reads(nurse: &str, ward: usize) -> Grant {
     Grant::new(&format!("user:{nurse}"), "reader", &format!("ward:{ward}")).unwrap()
 }
 
-/// Even clerks have their commits wait for the feed, and odd ones give the nodes an LSN.
+/// Even clerks have their commits wait for the feed, and odd ones ask the nodes.
 async fn clerk(scene: &Scene, nth: usize, seed: u64, tally: &Tally) {
     let mut random = StdRng::seed_from_u64(seed << 8 | nth as u64);
     let mut workers = workers(scene);
@@ -191,21 +191,18 @@ async fn confirm(
     statements: &str,
 ) -> Result<HashSet<(String, usize)>, Error> {
     let mode = ["remote_apply", "local", "remote_apply", "off"][nth];
-    session
-        .batch_execute(&format!(
-            "BEGIN; SET LOCAL synchronous_commit = {mode}; {statements}; COMMIT"
-        ))
-        .await?;
-    // Before the wait, so that the checks come at once. If the database crashes, it may lose this.
+    let begin = format!("BEGIN; SET LOCAL synchronous_commit = {mode}; {statements}");
+    session.batch_execute(&begin).await?;
+    let server = session.query_one(NAME_THE_SERVER, &[]).await?;
+    session.batch_execute("COMMIT").await?;
+    // Before the wait, so that the checks come at once.
     let rows = session.query(READERS, &[&(nth as i32)]).await?;
     if nth % 2 == 1 {
-        let lsn = session.query_one("SELECT pg_current_wal_insert_lsn()::text", &[]).await?;
-        let wait = CommitWait {
-            source: "rota".parse().unwrap(),
-            lsn: Some(lsn.get::<_, &str>(0).parse().unwrap()),
-        };
+        let server = Some(server.get::<_, &str>(0).parse().unwrap());
+        let wait = CommitWait { source: "rota".parse().unwrap(), server };
         let waited = scene.cluster.client.wait_for_commit(&wait).await;
-        if mode == "off" {
+        if waited.as_ref().is_err_and(|it| it.kind() == Some(ProblemKind::Conflict)) {
+            // Only a server that has restarted may give that, and its sessions are gone.
             session.batch_execute("SELECT").await?;
         }
         waited.unwrap();

@@ -3,7 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
-use inforce_api::{Change, CommitWait, Grant, Lsn, MAX_CHANGES, ProblemKind, WriteRequest};
+use inforce_api::{
+    Change, CommitWait, Commits, Grant, Lsn, MAX_CHANGES, NAME_THE_SERVER, ProblemKind,
+    WriteRequest,
+};
 use inforce_faults::Wipe;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -121,11 +124,14 @@ async fn what_the_stream_does_not_tell_is_found_in_the_tables() {
     let lost = scene.commit("UPDATE shifts SET ward = 12").await.lsn;
     scene.replace_database().await;
     scene.database.run("INSERT INTO shifts (nurse, ward) VALUES ('bo', 1)");
+    scene.wait_after("SELECT").await.ended(3, "holds back");
+    assert_eq!(scene.tuples().await, [""; 0]);
+    scene.accept().await;
     assert!(scene.commit("SELECT").await.lsn < lost);
     assert_eq!(scene.tuples().await, ["user:bo nurse ward:1"]);
     scene
         .cluster
-        .inforce(&format!("source wait rota {lost}"))
+        .inforce(&format!("source wait rota {lost}@{}", scene.database.run(NAME_THE_SERVER)))
         .run()
         .await
         .ended(1, "has not reached");
@@ -165,7 +171,7 @@ async fn a_bad_row_is_named_and_holds_up_no_revocation() {
     let mixed =
         "INSERT INTO shifts VALUES (7, '*', 4), (8, 'bo', 4); INSERT INTO blocks VALUES ('a b', 4);
         INSERT INTO teams VALUES ('night', 4), ('day', 4); DELETE FROM shifts WHERE nurse = 'ana'";
-    assert_eq!(scene.commit(mixed).await.bad_rows, 4);
+    scene.wait_after(mixed).await.ended(3, "the row of blocks with who=a b, ward=4 gives no tuple");
     assert_eq!(scene.tuples().await, ["user:bo nurse ward:4"]);
     for words in [
         r#"table="shifts" key="id=7""#,
@@ -174,11 +180,11 @@ async fn a_bad_row_is_named_and_holds_up_no_revocation() {
     ] {
         logged(&feed, words).await;
     }
-    cluster.inforce("source wait rota").run().await.ended(3, "4 bad rows");
     eventually("the metric counts them", async || scene.metric("source_bad_rows").await == 4.0)
         .await;
 
     assert_eq!(scene.commit("DELETE FROM shifts WHERE id = 7; TRUNCATE blocks").await.bad_rows, 2);
+    scene.wait_after("SELECT").await.ended(3, "2 bad rows");
     let mut model: Value =
         serde_json::from_slice(&fs::read(cluster.dir().join("model.json")).unwrap()).unwrap();
     model["type_definitions"][1]["metadata"]["relations"]["visitor"] =
@@ -218,7 +224,7 @@ async fn a_source_owns_its_relations_and_needs_no_wider_right() {
     assert_eq!(denied.kind(), Some(ProblemKind::NotFound));
     cluster.run_as(&half, "source drop rota").await.ended(1, "not within");
     let application = cluster.appoint("application", "").await;
-    cluster.run_as(&application, "source wait rota").await.ended(0, "in force up to");
+    cluster.run_as(&application, "source wait rota any_server").await.ended(0, "in force up to");
     cluster.inforce("status").run().await.ended(0, "ward#blocked,ward#nurse");
     let by_hand = "grant user:cy nurse ward:4 --store ehr";
     cluster.inforce(by_hand).run().await.ended(2, "a source owns that relation");
@@ -401,7 +407,10 @@ async fn a_transaction_applies_at_one_position_or_else_takes_before_it_gives() {
         INSERT INTO shifts (nurse, ward) VALUES ('di', 1); INSERT INTO blocks VALUES ('cy', 1); DELETE FROM shifts WHERE nurse = 'ana'"
     ));
     client
-        .wait_for_commit(&CommitWait { source: "rota".parse().unwrap(), lsn: None })
+        .wait_for_commit(&CommitWait {
+            source: "rota".parse().unwrap(),
+            server: Some(Commits::OfAnyServer),
+        })
         .await
         .unwrap();
     let taken = position_of("ana").await.max(position_of("cy").await);

@@ -6,9 +6,9 @@ use inforce_api::{CommitInForce, CommitWait, PageSize, SourceStatus, TuplesQuery
 use inforce_local::Process;
 use reqwest::Method;
 
-use super::postgres::{PASSWORD, Postgres};
+use super::postgres::{END_OF_LOG, PASSWORD, Postgres};
 use super::{SHIFTS, TABLE, hospital};
-use crate::harness::{BINARY, Cluster, eventually, logged};
+use crate::harness::{BINARY, Cluster, Ran, eventually, logged};
 
 pub(super) const BLOCKS: &str = r#"
 [[table]]
@@ -28,7 +28,11 @@ pub(super) struct Scene {
 
 impl Scene {
     pub(super) async fn start(servers: usize) -> Self {
-        let scene = Self { cluster: hospital(servers).await, database: Postgres::start().await };
+        Self::of(hospital(servers).await, Postgres::start().await)
+    }
+
+    pub(super) fn of(cluster: Cluster, database: Postgres) -> Self {
+        let scene = Self { cluster, database };
         scene.database.run(&format!("{TABLE} {BLOCKS_TABLE}"));
         scene.write_file(&format!("{SHIFTS}{BLOCKS}"));
         scene
@@ -72,9 +76,26 @@ impl Scene {
     /// Runs `statements`, and returns once they are in force.
     pub(super) async fn commit(&self, statements: &str) -> CommitInForce {
         self.database.run(statements);
-        let lsn = Some(self.database.run("SELECT pg_current_wal_insert_lsn()").parse().unwrap());
-        let wait = CommitWait { source: "rota".parse().unwrap(), lsn };
+        let server = Some(self.database.run(END_OF_LOG).parse().unwrap());
+        let wait = CommitWait { source: "rota".parse().unwrap(), server };
         self.cluster.client.wait_for_commit(&wait).await.unwrap()
+    }
+
+    /// Runs `statements`, and then `inforce source wait`.
+    pub(super) async fn wait_after(&self, statements: &str) -> Ran {
+        self.database.run(statements);
+        let wait = format!("source wait rota {}", self.database.run(END_OF_LOG));
+        self.cluster.inforce(&wait).run().await
+    }
+
+    /// Accepts the history of the feed's server as an operator would, and returns the list that she saw.
+    pub(super) async fn accept(&self) -> String {
+        let listed = self.cluster.inforce("sync rota.toml --dry-run").run().await;
+        let (_, command) = listed.stderr.split_once("inforce source accept").unwrap();
+        let claim = self.source().await.claim;
+        self.cluster.inforce(&format!("source accept{command}")).run().await.succeeded();
+        eventually("the feed starts again", async || self.source().await.claim > claim).await;
+        listed.stdout
     }
 
     /// Only the transactions that opt in wait.

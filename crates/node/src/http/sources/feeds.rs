@@ -11,7 +11,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use inforce_api::{FeedAnswer, FeedQuestion, FeedReport, Lsn, SourceName};
+use inforce_api::{Divergence, FeedAnswer, FeedQuestion, FeedReport, Lsn, SourceName};
 use inforce_protocol::Position;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -34,6 +34,7 @@ struct Heard {
     /// When the feed last gave its lag, and that lag. At first, when this node began to listen.
     lag: (Instant, Duration),
     bad_rows: u64,
+    divergence: Option<Divergence>,
     /// That of the last question. It starts at random, so that no answer to an earlier process fits.
     round: u64,
     waits: Vec<Wait>,
@@ -50,6 +51,7 @@ pub(super) struct Health {
     pub(super) silence: Option<Duration>,
     pub(super) lag: Duration,
     pub(super) bad_rows: u64,
+    pub(super) divergence: Option<Divergence>,
 }
 
 impl Feeds {
@@ -57,7 +59,8 @@ impl Feeds {
         let new = || {
             let round = rand::random::<u64>() >> 12;
             let lag = (Instant::now(), Duration::ZERO);
-            let heard = Heard { last: None, lag, bad_rows: 0, round, waits: Vec::new() };
+            let heard =
+                Heard { last: None, lag, bad_rows: 0, divergence: None, round, waits: Vec::new() };
             Arc::new(Feed { heard: heard.into(), wanted: Notify::new() })
         };
         self.0.lock().entry(source.clone()).or_insert_with(new).clone()
@@ -69,9 +72,11 @@ impl Feeds {
 
     pub(super) fn health(&self, source: &SourceName, claim: Position) -> Health {
         let feed = self.of(source);
-        let Heard { last, lag: (since, lag), bad_rows, .. } = *feed.heard.lock();
+        let heard = feed.heard.lock();
+        let Heard { last, lag: (since, lag), bad_rows, .. } = *heard;
+        let divergence = heard.divergence.clone();
         let silence = last.filter(|it| it.0 == claim).map(|it| it.1.elapsed());
-        Health { silence, lag: lag.saturating_add(since.elapsed()), bad_rows }
+        Health { silence, lag: lag.saturating_add(since.elapsed()), bad_rows, divergence }
     }
 
     pub(super) fn wait(
@@ -115,9 +120,12 @@ impl Heard {
             self.lag = (now, Duration::from_millis(lag_ms));
             self.bad_rows = report.bad_rows;
         }
-        if let Some(answer) = report.answer.filter(|it| it.round <= self.round) {
+        if report.lag_ms.is_some() || report.divergence.is_some() {
+            self.divergence.clone_from(&report.divergence);
+        }
+        if let Some(answer) = report.answer.as_ref().filter(|it| it.round <= self.round) {
             for wait in self.waits.extract_if(.., |it| it.round <= answer.round) {
-                _ = wait.answer.send(answer);
+                _ = wait.answer.send(answer.clone());
             }
         }
         self.waits.retain(|it| !it.answer.is_closed());
@@ -139,9 +147,22 @@ mod tests {
         let token = Token { origin: Head::default().history.origin(), position: Position(7) };
         let report = |round: Option<u64>| {
             let in_force = CommitInForce { lsn: Lsn(900), token, bad_rows: 0 };
-            let answer = round.map(|round| FeedAnswer { round, in_force, server: None });
+            let answer = round.map(|round| FeedAnswer {
+                round,
+                in_force,
+                server: None,
+                has_recovered: false,
+                gaps: Vec::new(),
+            });
             let source = source.clone();
-            feeds.hear(FeedReport { source, claim: Position(1), lag_ms: None, bad_rows: 0, answer })
+            feeds.hear(FeedReport {
+                source,
+                claim: Position(1),
+                lag_ms: None,
+                bad_rows: 0,
+                answer,
+                divergence: None,
+            })
         };
         let mut first = feeds.wait(&source, Some(Lsn(900)));
         let question = report(None).await;
