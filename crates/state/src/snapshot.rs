@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read};
 use std::sync::Arc;
 
 use inforce_audit::Trail;
-use inforce_ledger::{KeyAges, Ledger, Sources};
+use inforce_ledger::{KeyAges, Ledger, Sources, Taken};
 use inforce_log::{Extras, Founding, WriteSnapshot};
 use inforce_protocol::{
     CertificateId, Head, LogPrefix, NodeAddress, NodeName, Origin, Position, Roster, Rosters,
@@ -89,6 +89,7 @@ pub struct FourthAdditions {
 #[derive(Default, Serialize, Deserialize)]
 pub struct FifthAdditions {
     source_marks: std::collections::BTreeMap<String, Arc<str>>,
+    taken: Taken,
 }
 
 impl State {
@@ -151,7 +152,10 @@ impl State {
             on_record: self.on_record.clone(),
             sources: self.ledger.sources().clone(),
         };
-        let fifth = FifthAdditions { source_marks: self.ledger.sources().marks() };
+        let fifth = FifthAdditions {
+            source_marks: self.ledger.sources().marks(),
+            taken: self.ledger.taken().clone(),
+        };
         debug_assert!(
             self.version >= Version::FIFTH
                 || postcard::to_stdvec(&fifth) == postcard::to_stdvec(&FifthAdditions::default()),
@@ -244,6 +248,7 @@ impl State {
             ..Self::with(ledger, snapshot.version)
         };
         state.ledger.restore_sources(fourth.sources.with_marks(fifth.source_marks));
+        state.ledger.restore_taken(fifth.taken);
         state.latest = third.latest.unwrap_or(state.latest);
         state.directory.left_out = third.left_out;
         state.enrolments.index_issuers();

@@ -5,6 +5,8 @@ mod failovers;
 mod faults;
 mod feed;
 mod newest;
+mod offboardings;
+mod parts;
 mod postgres;
 mod scene;
 mod verdicts;
