@@ -198,11 +198,10 @@ impl Ledger {
                 source.into_iter().for_each(|it| it.lsn = Some(lsn));
             }
             Some(&Op::Source { source, op: SourceOp::MarkedAdvance { lsn, mark, .. } }) => {
-                let Some(source) = Arc::make_mut(&mut self.sources.0).get_mut(source) else {
-                    return;
-                };
-                source.lsn = Some(lsn);
-                source.mark = Some(mark.into());
+                if let Some(source) = Arc::make_mut(&mut self.sources.0).get_mut(source) {
+                    source.lsn = Some(lsn);
+                    source.mark = Some(mark.into());
+                }
             }
             Some(&Op::Source { source, op: SourceOp::Claim { store, ref relations, mapping } }) => {
                 let Some(store) = self.store_id(store).map(Arc::from) else { return };

@@ -93,6 +93,12 @@ impl Course {
         self.held_back.is_some()
     }
 
+    /// What a write that takes the rows to `lsn` says of that. A run that holds changes back has not
+    /// finished comparing, and the ledger must go on expecting it to bring back what offboardings took.
+    pub(crate) fn cursor(&self, lsn: Lsn) -> Lsn {
+        if self.is_diverged() { Lsn(0) } else { lsn }
+    }
+
     /// Takes the publication's `state`. It returns whether an earlier run has followed the same.
     pub(crate) fn note_publication(&mut self, state: String) -> bool {
         self.here.publication = state;

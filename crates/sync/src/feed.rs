@@ -343,7 +343,7 @@ impl<'a> Run<'a> {
         let same = find_drift(self.source, tuples, nodes, page, note).await?;
         let changed = shifts.len();
         let changes = self.course.reconcile(shifts, lsn, &mut self.writer).await?;
-        self.writer.write(changes, lsn).await?;
+        self.writer.write(changes, self.course.cursor(lsn)).await?;
         tracing::info!("following from {lsn}: {same} tuples were the same, and {changed} differed");
         tuples.track();
         Ok(())
@@ -407,7 +407,7 @@ impl<'a> Run<'a> {
             Some(shifts) => changes = self.course.sift(shifts, &mut self.writer).await?,
             None => self.course.stamp(&mut self.writer),
         }
-        self.writer.write(changes, lsn).await
+        self.writer.write(changes, self.course.cursor(lsn)).await
     }
 
     fn announce(&self, tuples: &Tuples, lsn: Lsn) -> Result<()> {

@@ -41,29 +41,27 @@ impl Api {
         gaps.iter().find(matters).map_or(Ok(()), |it| Err(unverified(&it.detail)))
     }
 
+    async fn has_heard_all(&self, position: Position, deadline: Instant) -> bool {
+        let closed = self.leases.await_holds(position, deadline).await;
+        closed.is_some_and(|it| it.unheard == 0 && it.missing == 0)
+    }
+
     /// L6 to L8. Nothing tells which of the feed's writes was the commit's, or whom it concerned. So a
     /// wait answers for every session that was taken away up to the `last` of them.
     async fn check_sessions(&self, last: Position) -> Result<(), Problem> {
         let leases = &self.leases;
         wait_until_in_force(leases, last).await.map_err(unavailable)?;
         let deadline = Instant::now() + CLOSING_FOR;
-        let has_heard_all = async |position, deadline| {
-            let closed = leases.await_holds(position, deadline).await;
-            closed.is_some_and(|it| it.unheard == 0 && it.missing == 0)
-        };
         let latest = *leases.watch_in_force().borrow();
         // Who was unheard at a position never changes, so only a new one shows that a server is back.
-        if !has_heard_all(latest, Instant::now()).await
-            && !has_heard_all(
-                self.node.writer.write_nothing().await.map_err(unavailable)?,
-                deadline,
-            )
-            .await
-        {
-            return Err(unverified(
-                "a server with holds has not been heard, so a session may still be open. Wait \
-                 again, and see whether `inforce status` lists it as missing",
-            ));
+        if !self.has_heard_all(latest, Instant::now()).await {
+            let fresh = self.node.writer.write_nothing().await.map_err(unavailable)?;
+            if !self.has_heard_all(fresh, deadline).await {
+                return Err(unverified(
+                    "a server with holds has not been heard, so a session may still be open. Wait \
+                     again, and see whether `inforce status` lists it as missing",
+                ));
+            }
         }
         loop {
             // In this order, since a session whose time runs out becomes a leftover.
