@@ -154,6 +154,8 @@ async fn a_restored_cluster_is_brought_up_to_the_tables() {
     cluster.nodes().iter().for_each(|node| node.wipe().and_then(|()| node.start()).unwrap());
     restore(cluster, 0..3, &format!("monday {CONFIRMED}")).run().await.succeeded();
     cluster.inforce("release").run().await.succeeded();
+    scene.wait_after("SELECT").await.ended(3, "lists it as missing");
+    cluster.inforce("strike-off unknown-servers").run().await.succeeded();
     scene.commit("SELECT").await;
     assert_eq!(scene.tuples().await, ["user:bo nurse ward:4"]);
 }
