@@ -137,7 +137,7 @@ impl Course {
     ) -> Result<Changes> {
         self.here.lsn = lsn;
         let changes = self.sift(shifts, writer).await?;
-        let (Some(held_back), Some(mark)) = (&self.held_back, &self.recorded) else {
+        let Some((held_back, mark)) = self.held_back.as_ref().zip(self.recorded.as_ref()) else {
             return Ok(changes);
         };
         let lacks = format!("the database is at {}, and lacks commits up to {mark}", self.here);

@@ -465,6 +465,8 @@ async fn a_request_under_an_older_claim_or_cursor_changes_nothing() {
     };
     let claim = |source| json!({"op": "claim_source", "source": source, "store": "ehr", "relations": ["ward#nurse"]});
     let old = send(vec![claim("rota")]).await.unwrap().position;
+    let marked = json!({"op": "advance_source", "source": "rota", "claim": old, "lsn": "0/9", "mark": "here"});
+    send(vec![marked]).await.unwrap();
     let new = send(vec![claim("rota")]).await.unwrap().position;
     let advance =
         |claim, lsn| json!({"op": "advance_source", "source": "rota", "claim": claim, "lsn": lsn});
@@ -502,6 +504,7 @@ async fn a_request_under_an_older_claim_or_cursor_changes_nothing() {
     restore(&cluster, 0..3, &format!("monday {CONFIRMED}")).run().await.succeeded();
     let source = cluster.client.sources().await.unwrap().sources.remove(0);
     assert_eq!((source.claim, source.lsn), (new, Some(Lsn(0x30))));
+    assert_eq!(source.mark.as_deref(), Some("here"), "it outlasts a claim, and is in a snapshot");
     send(vec![tuple("nurse", 0)]).await.expect("root repeats what a held restore has lost");
     cluster.inforce("release").run().await.succeeded();
     send(vec![tuple("nurse", 0)]).await.unwrap_err();
