@@ -88,6 +88,7 @@ pub struct FourthAdditions {
 /// to release 0.4, which refuses a snapshot that goes on. So only the fifth edition may change these.
 #[derive(Default, Serialize, Deserialize)]
 pub struct FifthAdditions {
+    source_marks: std::collections::BTreeMap<String, Arc<str>>,
     taken: Taken,
 }
 
@@ -151,7 +152,10 @@ impl State {
             on_record: self.on_record.clone(),
             sources: self.ledger.sources().clone(),
         };
-        let fifth = FifthAdditions { taken: self.ledger.taken().clone() };
+        let fifth = FifthAdditions {
+            source_marks: self.ledger.sources().marks(),
+            taken: self.ledger.taken().clone(),
+        };
         debug_assert!(
             self.version >= Version::FIFTH
                 || postcard::to_stdvec(&fifth) == postcard::to_stdvec(&FifthAdditions::default()),
@@ -243,7 +247,7 @@ impl State {
             on_record: fourth.on_record,
             ..Self::with(ledger, snapshot.version)
         };
-        state.ledger.restore_sources(fourth.sources);
+        state.ledger.restore_sources(fourth.sources.with_marks(fifth.source_marks));
         state.ledger.restore_taken(fifth.taken);
         state.latest = third.latest.unwrap_or(state.latest);
         state.directory.left_out = third.left_out;
