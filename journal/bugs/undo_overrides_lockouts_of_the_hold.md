@@ -14,7 +14,7 @@ State: mended.
 | Drop the lines that conflict. | `apply` would succeed without doing what it says. |
 | Lock out again at the release. | Root may have meant to let the person back in, and would not be told. |
 
-**Test.** `no_release_passes_while_left_out_changes_have_undone_a_lockout_of_the_hold`, and the unit tests in the node's `lifted.rs`.
+**Test.** `no_release_passes_while_left_out_changes_have_undone_a_lockout_of_the_hold`, and the unit tests in the node's `replay/tests/holds.rs`.
 
 **Cost.** A false lock-out of the hold can be lifted only after the release. A release needs the part of the trail that was written since the first restore of the hold.
 

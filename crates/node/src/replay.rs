@@ -3,6 +3,8 @@
 //! The result is another backup. So the new cluster never holds the older state, and no cache can
 //! answer from it.
 
+#[cfg(test)]
+mod tests;
 mod undoing;
 
 use std::collections::{HashMap, HashSet};
@@ -20,7 +22,7 @@ use inforce_state::layers::Layers;
 use inforce_state::{Consequences, FoundingKind, Mishap, Source, State, Undo};
 
 pub use self::undoing::{Affected, Original};
-use crate::lifted::Owed;
+use crate::release::{Latest, Owed, Renames};
 use crate::{Plan, is_providers};
 
 /// About 50 MB. More than this are moved to temporary files.
@@ -42,6 +44,10 @@ pub struct Replay {
     term: u64,
     omitting: Option<Omitting>,
     course: Course,
+    /// Those since it began to follow them, if it has.
+    renames: Option<Renames>,
+    /// What the release must find made good.
+    owed: Owed,
 }
 
 /// How entries are applied.
@@ -76,33 +82,93 @@ impl Replay {
         let (body, extras) = backup.state();
         let mut layers = Layers::default();
         let (state, restored) = layers.restore(body, extras)?;
+        let replay = Self { layers, term: backup.term(), ..Self::of(state, segments)? };
+        replay.trail_writer.replace(restored);
+        Ok(replay)
+    }
+
+    fn of(state: State, segments: &Path) -> io::Result<Self> {
         let (trail_writer, trail) = TrailWriter::start(segments)?;
-        trail_writer.replace(restored);
         Ok(Self {
             state,
-            layers,
+            layers: Layers::default(),
             applied_bytes: 0,
             trail_writer,
             trail,
             segments: segments.to_owned(),
-            term: backup.term(),
+            term: 0,
             omitting: None,
             course: Course::Plain,
+            renames: None,
+            owed: Owed::default(),
         })
     }
 
     /// Notes from now on what it takes to undo the requests at these positions.
     pub fn prepare_undo(&mut self, mistakes: impl IntoIterator<Item = Position>) {
         self.course = Course::Noting(Undo::of(mistakes));
+        self.follow_renames();
     }
 
     /// What has been [noted](Self::prepare_undo). It needs this replay's audit segments.
     pub fn into_original(self) -> io::Result<Original> {
-        self.flush()?;
-        let Course::Noting(undo) = self.course else { panic!("no undo was prepared") };
+        let Course::Noting(undo) = &self.course else { panic!("no undo was prepared") };
+        let mistakes = undo.mistakes();
+        let after = mistakes.first().map_or(self.history().position(), |it| it.previous());
+        let owed = self.compare_after(after, |latest, entry| {
+            if mistakes.contains(&entry.position) {
+                latest.excuse(&entry);
+            // The provider goes by ids, so the second replay cannot miss whom it means.
+            } else if !is_providers(&entry) {
+                latest.follow(&entry);
+            }
+            Ok(())
+        })?;
+        let Course::Noting(undo) = self.course else { unreachable!() };
         let trail = self.trail.latest().unhurried();
         let revoked = self.state.revoked_certificates;
-        Ok(Original { undo, trail, directory: self.state.directory, revoked })
+        Ok(Original { undo, trail, directory: self.state.directory, owed, revoked })
+    }
+
+    /// Notes the provider's renames from now on, so that a bar follows its subject.
+    pub fn follow_renames(&mut self) {
+        self.renames = Some(Renames::after(&self.state.directory));
+    }
+
+    /// What a state from this `position` owes to the requests since.
+    pub fn owed_after(&self, position: Position) -> io::Result<Owed> {
+        self.compare_after(position, |latest, entry| {
+            latest.follow(&entry);
+            Ok(())
+        })
+    }
+
+    /// Has the release wait for this too.
+    pub fn owe(&mut self, owed: Owed) {
+        self.owed.add(owed);
+    }
+
+    /// Has `read` take in each request that has applied after `position`.
+    fn compare_after(
+        &self,
+        mut position: Position,
+        mut read: impl FnMut(&mut Latest<'_>, AuditEntry) -> io::Result<()>,
+    ) -> io::Result<Owed> {
+        self.flush()?;
+        let mut latest =
+            Latest::of(&self.state, self.renames.as_ref().expect("it follows renames"));
+        let trail = self.trail.latest().unhurried();
+        while position < trail.position() {
+            let (entries, next) = trail.follow(position).map_err(io::Error::other)?;
+            entries.into_iter().try_for_each(|it| read(&mut latest, it))?;
+            position = next;
+        }
+        Ok(latest.finish())
+    }
+
+    /// Those that are revoked by this position.
+    pub fn revoked_certificates(&self) -> &[CertificateId] {
+        &self.state.revoked_certificates
     }
 
     /// Leaves out the mistakes of `original`, which must be shown the same entries as this.
@@ -196,6 +262,7 @@ impl Replay {
         }
         self.trail_writer.record(consequences.news, entry.position);
         self.term = entry.term;
+        self.renames.iter_mut().for_each(|it| it.follow(entry.position, &self.state.directory));
         if let Some(Omitting { directory, additions, .. }) = &mut self.omitting {
             let changes = directory.follow(&self.state.directory);
             additions.extend((!changes.is_empty()).then_some((entry.position, changes)));
@@ -225,6 +292,7 @@ impl Replay {
 
     /// Says that a restore leaves out the entries that are applied from now on.
     pub fn begin_omitting(&mut self) {
+        self.follow_renames();
         self.omitting = Some(Omitting {
             after: self.history().position(),
             directory: inforce_scim::Omission::after(&self.state.directory),
@@ -237,22 +305,15 @@ impl Replay {
         mut self,
         mut show: impl FnMut(AuditEntry) -> io::Result<()>,
     ) -> io::Result<Omission> {
-        self.flush()?;
-        let Omitting { after: mut position, directory, mut additions } =
+        let Omitting { after, directory, mut additions } =
             self.omitting.take().expect("it has begun omitting");
-        let trail = self.trail.latest();
-        let mut owed = Owed::default();
-        while position < trail.position() {
-            let (entries, next) = trail.follow(position).map_err(io::Error::other)?;
-            for mut entry in entries {
-                if let Some(more) = additions.remove(&entry.position) {
-                    add_to_providers(&mut entry, more);
-                }
-                owed.follow(&entry);
-                show(entry)?;
+        let owed = self.compare_after(after, |latest, mut entry| {
+            latest.follow(&entry);
+            if let Some(more) = additions.remove(&entry.position) {
+                add_to_providers(&mut entry, more);
             }
-            position = next;
-        }
+            show(entry)
+        })?;
         let mut former_names = directory.former_names();
         former_names.retain(|it| self.state.ledger.is_person(it));
         Ok(Omission { directory, former_names, owed, revoked: self.state.revoked_certificates })
@@ -272,14 +333,37 @@ impl Replay {
         omission: Option<Omission>,
         doubts: &[String],
     ) -> io::Result<(Backup, Plan)> {
+        self.begin_hold(kind, replaces, complete_until, omission, doubts)?;
+        let last = Committed { position: self.history().position(), ..self.next(Body::Blank) };
+        let occasion = Occasion { is_anew: false, ..Occasion::anew() };
+        let Saving { attachments, state } =
+            self.layers.save(&mut self.state, self.trail_writer.copy(), occasion);
+        let id = rand::random();
+        let record = FoundingRecord::of(&self.state.head.restored(id, 0));
+        let nodes = &self.state.head.membership.nodes;
+        Ok((Backup::of(path, &last, nodes, attachments, state)?, Plan { id, kind, record }))
+    }
+
+    fn begin_hold(
+        &mut self,
+        kind: FoundingKind,
+        replaces: Vec<Origin>,
+        complete_until: u64,
+        omission: Option<Omission>,
+        doubts: &[String],
+    ) -> io::Result<()> {
         let position = self.unsettled_source().map_or(self.history().position(), |it| it.position);
-        self.course = Course::Plain;
+        let mut owed = std::mem::take(&mut self.owed);
+        if let Course::Undoing(original, _) = std::mem::replace(&mut self.course, Course::Plain) {
+            owed.add(original.owed.lacking_in(&self.state));
+        }
         let mut former_names = Vec::new();
-        let mut owed = Owed::default();
         if let Some(omission) = omission {
             self.state.directory.leave_out(omission.directory, &self.state.ledger);
             former_names = omission.former_names;
-            owed = omission.owed;
+            // Its acts are the earlier ones.
+            let later = std::mem::replace(&mut owed, omission.owed);
+            owed.add(later);
         }
         // Questions about the past go by the dates of the notes, which change no fact.
         let noted_ms = self.last_stamp_ms().max(complete_until);
@@ -295,14 +379,7 @@ impl Replay {
         for note in owed.into_notes(doubts) {
             self.record_unapplied(note, noted_ms)?;
         }
-        let last = Committed { position: self.history().position(), ..self.next(Body::Blank) };
-        let occasion = Occasion { is_anew: false, ..Occasion::anew() };
-        let Saving { attachments, state } =
-            self.layers.save(&mut self.state, self.trail_writer.copy(), occasion);
-        let id = rand::random();
-        let record = FoundingRecord::of(&self.state.head.restored(id, 0));
-        let nodes = &self.state.head.membership.nodes;
-        Ok((Backup::of(path, &last, nodes, attachments, state)?, Plan { id, kind, record }))
+        Ok(())
     }
 
     fn next(&self, body: Body) -> Committed {

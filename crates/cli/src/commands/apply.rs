@@ -90,8 +90,8 @@ pub(crate) async fn run(
     if let Some(offset) = key_repeats(&mut parts, &write).await?.filter(|_| !allow_edits) {
         let why = anyhow!(
             "nothing was sent. The request at line {} is the identity provider's, and is right only \
-             after all that `restore` wrote before it, but some of that is changed or has not been \
-             applied. It could bring back what you meant to undo. To undo a request, restore again \
+             after all that `restore` wrote before it, but some of that is changed, added to, or \
+             not applied. It could bring back what you meant to undo. To undo a request, restore again \
              with --without and its position",
             line_of(&text[offset..], &text)
         );
@@ -109,8 +109,11 @@ async fn key_repeats(parts: &mut [Part<'_>], write: &Guarded) -> Result<Option<u
     let Some(first) = parts.iter().find(|it| it.end.is_repeat()) else { return Ok(None) };
     let mut chain = Chain::before(&first.end, &write.connection().client()?).await?;
     let mut first_unsafe = None;
-    for part in parts.iter_mut().filter(|it| it.end.is_repeat()) {
+    for part in parts {
         let key = chain.key_for(&part.end, part.lines.iter().map(|it| it.get()));
+        if !part.end.is_repeat() {
+            continue;
+        }
         if key.is_none() && (part.end.is_providers() || part.request.changes.iter().any(is_naming))
         {
             first_unsafe.get_or_insert(part.offset);

@@ -188,7 +188,7 @@ async fn take_backup(client: &Client, dir: &Path, output: Output) -> Result<Back
 }
 
 /// The last `*.backup` in `dir`, and when it was written. A backup gets its name only once it is verified.
-fn newest_backup(dir: &Path) -> Option<(Timestamp, PathBuf)> {
+pub(super) fn newest_backup(dir: &Path) -> Option<(Timestamp, PathBuf)> {
     let files = fs::read_dir(dir).ok()?.flatten();
     let backups = files.filter(|file| file.path().extension().is_some_and(|it| it == "backup"));
     let written = |file: &fs::DirEntry| file.metadata().ok()?.modified().ok()?.try_into().ok();

@@ -10,8 +10,8 @@ use crate::output::Output;
 /// First repeat every revocation that the restore may have lost. It needs the root token, since the
 /// restore may have brought back an administrator who had been dismissed.
 ///
-/// It is refused while the restore has left out a lock-out or a dismissal that you have not repeated,
-/// or something else shows that somebody may be back in.
+/// It is refused while the cluster allows more than the latest state that the restore could read, or
+/// something else shows that somebody may be back in.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  inforce release --cluster demo")]
 pub(crate) struct Args {

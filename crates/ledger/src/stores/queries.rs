@@ -200,6 +200,13 @@ impl Pin {
         self.stored(home.edge(|end| view.id(Space::Subject, end)).filter(|&it| view.contains(it))?)
     }
 
+    /// Whether a tuple like this one can deny in its store, whether or not that has it.
+    pub fn can_deny(&self, like: &StoredTuple) -> bool {
+        let home = self.stores.home(self.index.view(), like.key());
+        let found = self.stores.find(&like.store).zip(home);
+        found.is_some_and(|(store, home)| self.stores.label_in(store, home.label).can_deny)
+    }
+
     /// The edges of these relations that leave `subject`.
     fn edges_at(&self, subject: &str, relations: [Relation; 2]) -> impl Iterator<Item = Edge> {
         let id = self.index.view().id(Space::Subject, subject).into_iter();

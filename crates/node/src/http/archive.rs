@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use super::auth::{Caller, Operator};
 use super::problems::unavailable;
 use super::{Api, Shared};
-use crate::lifted::{Findings, Review, admit_release};
+use crate::release::Review;
 use crate::shared_state::with_state;
 
 /// An idle log gets a barrier this often. So the age of an archive's last entry is its lag, and a
@@ -127,12 +127,9 @@ pub(super) async fn release(
     let position = api.read(&caller).await?.position();
     if api.node.reader.rights.get().mode.held {
         let review = with_state(api.node.reader.state.clone(), Review::of).await;
-        let Findings { lifted, doubts } =
-            api.consult(position, |trail| review.lifted_lockouts(|it| trail.search(it))).await?;
-        admit_release(&lifted)?;
-        if !accept_doubts {
-            with_state(api.node.reader.state.clone(), |it| doubts.admit_release(it)).await?;
-        }
+        let findings =
+            api.consult(position, |trail| review.findings(|it| trail.search(it))).await?;
+        findings.admit_release(accept_doubts)?;
     }
     let reason = Reason::new("doubts are accepted").ok().filter(|_| accept_doubts);
     api.act(Act::new(caller.0, Administration::Release {}, reason)).await.map(Json)

@@ -10,7 +10,7 @@ use inforce_protocol::{CertificateId, Position};
 use inforce_scim::Directory;
 use inforce_state::{Mishap, Undo};
 
-use crate::lifted::subjects_in;
+use crate::release::{Owed, subjects_in};
 
 /// The log as it really was.
 pub struct Original {
@@ -18,6 +18,8 @@ pub struct Original {
     pub(super) trail: Reader,
     /// At its end.
     pub(super) directory: Directory,
+    /// The bars that its later requests have left.
+    pub(super) owed: Owed,
     /// The certificates that were revoked by then.
     pub revoked: Vec<CertificateId>,
 }

@@ -52,6 +52,17 @@ impl Directory {
         [Kind::User, Kind::Group].into_iter().any(|it| self.named(it, subject).next().is_some())
     }
 
+    /// The provider's own spelling of `subject`, if that is one of its users or groups.
+    pub fn spelling_of(&self, subject: &str) -> Option<&Name> {
+        [Kind::User, Kind::Group].into_iter().find_map(|it| Some(self.named(it, subject).next()?.1))
+    }
+
+    /// The [`Naming`] of the user or the group that has exactly this subject.
+    pub fn naming_of(&self, subject: &str) -> Option<Change> {
+        let mut all = [Kind::User, Kind::Group].into_iter().flat_map(|it| self.named(it, subject));
+        all.find(|it| **it.1 == *subject).map(|(id, name)| Naming::change(id, name))
+    }
+
     /// The name `before` and the name now of each user and group that has another.
     pub fn renames_since(&self, before: &Self) -> Vec<[Name; 2]> {
         let both = before.records.iter().zip(&self.records);

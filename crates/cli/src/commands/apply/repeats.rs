@@ -6,7 +6,8 @@
 //! So each request has a *seal*, which holds a digest of its lines, and names the seal before it. A
 //! request is *intact* if its lines are as written, and the one before it is intact too: either in the
 //! same file, or in the audit trail, since an intact request is sent under a key that ends with its
-//! seal. A provider's request that is not intact is refused.
+//! seal. Nothing else may come between them, but for the lock-outs of an earlier hold that `restore` has put
+//! there. A provider's request that is not intact is refused.
 
 use std::collections::HashSet;
 
@@ -50,14 +51,22 @@ pub(in crate::commands) struct Sealer {
 /// Follows the requests of a file in turn.
 #[derive(Default)]
 pub(super) struct Chain {
-    /// The seals of those that are intact.
+    /// The seals that the next one may follow.
     intact: HashSet<String>,
+    /// Whether any request has come yet that is no part of the file as it was written.
+    is_broken: bool,
 }
 
 impl End {
     /// There is none unless `line` is one.
     pub(super) fn of(line: &str) -> Option<Self> {
         line.starts_with(r#"{"request":"end""#).then(|| serde_json::from_str(line).ok())?
+    }
+
+    /// The end of a request that a held cluster had taken, which is sent as root's own again.
+    pub(in crate::commands) fn of_own(lines: &[String]) -> Self {
+        let seal = format!("own.{}", digest(lines.iter().map(String::as_str)));
+        Self { seal: Some(seal), ..Self::default() }
     }
 
     pub(super) fn is_repeat(&self) -> bool {
@@ -107,15 +116,20 @@ impl Chain {
         Ok(chain)
     }
 
-    /// The key for the next repeat, if that is intact.
+    /// Takes note of the next request, and gives its key if it is an intact repeat.
     pub(super) fn key_for<'a>(
         &mut self,
         end: &End,
         lines: impl Iterator<Item = &'a str>,
     ) -> Option<RequestId> {
-        let seal = end.seal.as_ref().filter(|it| it.ends_with(&digest(lines)))?;
-        end.follows.as_ref().is_none_or(|it| self.intact.contains(it)).then_some(())?;
-        self.intact.insert(seal.clone());
+        let seal = end.seal.as_ref().filter(|it| it.ends_with(&digest(lines)));
+        let follows = match &end.follows {
+            Some(before) => self.intact.contains(before),
+            None => !end.is_repeat() || self.intact.is_empty(),
+        };
+        self.is_broken |= seal.is_none() || !follows;
+        let seal = seal.filter(|_| end.is_repeat() && !self.is_broken)?;
+        self.intact = HashSet::from([seal.clone()]);
         RequestId::new(format!("{}/{seal}", id_of_repeat())).ok()
     }
 }

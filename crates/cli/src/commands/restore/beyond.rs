@@ -22,7 +22,7 @@ const LOOK_AHEAD_BYTES: usize = 64 << 20;
 #[derive(Serialize)]
 pub(super) struct Missing {
     pub(super) first: Position,
-    last: Position,
+    pub(super) last: Position,
     /// They were made between these times.
     since: Timestamp,
     until: Option<Timestamp>,
@@ -30,6 +30,9 @@ pub(super) struct Missing {
     /// Whether its request could be read, and was turned down for want of what is lost.
     #[serde(skip)]
     pub(super) is_dropped: bool,
+    /// Whether the archive lacks them.
+    #[serde(skip)]
+    pub(super) is_lost: bool,
 }
 
 /// The entries that have been read, and not yet applied.
@@ -57,7 +60,7 @@ pub(super) fn read_on(
     missing: &mut Vec<Missing>,
 ) -> Result<End> {
     while let Some(last) = reader.leap() {
-        missing.push(reach.missing_upto(last, end.to_string()));
+        missing.push(Missing { is_lost: true, ..reach.missing_upto(last, end.to_string()) });
         state.pass_lost(last)?;
         reach.position = last;
         let mut ahead = Ahead::default();
@@ -97,6 +100,7 @@ impl Reach {
             until: Some(self.time),
             why: why.to_owned(),
             is_dropped: false,
+            is_lost: false,
         })
     }
 
@@ -108,6 +112,7 @@ impl Reach {
             until: None,
             why,
             is_dropped: false,
+            is_lost: false,
         }
     }
 }

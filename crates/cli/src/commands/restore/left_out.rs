@@ -71,7 +71,7 @@ impl LeftOut {
             if first_loss.is_some_and(|it| it < entry.position) {
                 removed.extend(entry.changes.iter().flat_map(names_in_removal).cloned());
             }
-            others.extend(write_changes(entry, (!is_holds_own).then_some(&mut sealer), &mut out)?);
+            others.extend(write_changes(entry, &mut sealer, is_holds_own, &mut out)?);
             Ok(())
         })?;
         out.into_inner().map_err(IntoInnerError::into_error)?.commit()?;
@@ -127,6 +127,7 @@ fn names_in_removal(change: &Change) -> Vec<&Name> {
         | Change::RevokeAll { subject }
         | Change::Suspend { subject } => vec![subject],
         Change::Leave { subject, group } => vec![subject, group],
+        Change::DeleteTuple { user, object, .. } if is_of_directory(object) => vec![user, object],
         Change::DeleteTuple { user, .. } => vec![user],
         _ => Vec::new(),
     };
@@ -134,10 +135,16 @@ fn names_in_removal(change: &Change) -> Vec<&Name> {
     names
 }
 
-/// Writes the changes of `entry`, as a repeat if there is a `sealer`. Gives it back if those do not repeat it.
+/// Whether the provider can have renamed this object of a tuple.
+fn is_of_directory(object: &str) -> bool {
+    object.starts_with("user:") || object.starts_with("group:")
+}
+
+/// Writes the changes of `entry`, as a repeat unless it `is_holds_own`. Gives it back if those do not repeat it.
 fn write_changes(
     entry: AuditEntry,
-    mut sealer: Option<&mut Sealer>,
+    sealer: &mut Sealer,
+    is_holds_own: bool,
     out: &mut impl Write,
 ) -> io::Result<Option<AuditEntry>> {
     // No server answers between the two parts, since the cluster is held.
@@ -155,9 +162,10 @@ fn write_changes(
     for request in [first, last].iter().filter(|it| !it.is_empty()) {
         let lines = request.iter().map(serde_json::to_string).collect::<Result<Vec<_>, _>>()?;
         lines.iter().try_for_each(|line| writeln!(out, "{line}"))?;
-        let end: Option<repeats::End> = sealer.as_mut().map(|it| it.end(&entry, &lines));
+        let end =
+            if is_holds_own { repeats::End::of_own(&lines) } else { sealer.end(&entry, &lines) };
         // Among the changes of another request, these could do something else, or be refused.
-        writeln!(out, "{}", serde_json::to_string(&end.unwrap_or_default())?)?;
+        writeln!(out, "{}", serde_json::to_string(&end)?)?;
     }
     let is_repeated = matches!(entry.administration, None | Some(Administration::Skip { .. }))
         && entry.changes.len() == entry.change_count;
@@ -185,7 +193,13 @@ mod tests {
             let entry = json!({"position": 7, "time": "2030-01-01T00:00:00Z", "actor": "a", "reason": reason,
                 "outcome": "applied", "changes": changes, "change_count": 3, "hash": ""});
             let mut file = Vec::new();
-            write_changes(serde_json::from_value(entry).unwrap(), None, &mut file).unwrap();
+            write_changes(
+                serde_json::from_value(entry).unwrap(),
+                &mut Sealer::after(Default::default()),
+                true,
+                &mut file,
+            )
+            .unwrap();
             let lines =
                 serde_json::Deserializer::from_slice(&file).into_iter::<serde_json::Value>();
             let ops = lines.map(|it| it.unwrap()["op"].as_str().unwrap_or("end").to_owned());
@@ -202,8 +216,13 @@ mod tests {
             let entry = json!({"position": 7, "time": "2030-01-01T00:00:00Z", "actor": "provider",
                 "outcome": "applied", "changes": changes, "change_count": change_count, "hash": ""});
             let mut file = Vec::new();
-            let named =
-                write_changes(serde_json::from_value(entry).unwrap(), None, &mut file).unwrap();
+            let named = write_changes(
+                serde_json::from_value(entry).unwrap(),
+                &mut Sealer::after(Default::default()),
+                true,
+                &mut file,
+            )
+            .unwrap();
             assert_eq!((named.is_some(), file.is_empty()), (is_named, is_named));
         }
     }

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use inforce_api::Timestamp;
+use inforce_link::{LinkError, Purpose};
 use reqwest::Method;
 use serde_json::json;
 
-use crate::backups::strike_off_unknown_servers;
+use crate::backups::{restore, strike_off_unknown_servers};
+use crate::certificates::dialer;
 use crate::harness::{Cluster, reader};
 
 #[tokio::test]
@@ -114,4 +116,84 @@ async fn a_name_that_was_given_up_in_what_is_left_out_is_locked_out_in_any_case(
         let explained = cluster.inforce(&explain).run().await.stdout;
         assert!(explained.starts_with(answer), "{name}: {explained}");
     }
+}
+
+impl Cluster {
+    /// Archives the `later` commands. Returns the flags of a restore that leaves them out.
+    async fn archive_and_leave_out(&self, later: &[&str]) -> String {
+        let archiver = self.archiver().await;
+        let chosen = Timestamp::now();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        self.run_all(later).await;
+        self.wait_for_archive().await;
+        archiver.kill();
+        format!("--replay --until {chosen}")
+    }
+}
+
+#[tokio::test]
+async fn a_release_names_whatever_kept_somebody_out_and_does_no_longer() {
+    let cluster = Cluster::start(0).await;
+    let ana = cluster.provide_at("Users", json!({"userName": "ana"})).await;
+    cluster.write(["ana", "bo", "cy", "di"].map(|it| reader(it).grant())).await;
+    cluster.provide_at(&ana, json!({"userName": "ana", "active": false})).await;
+    cluster.run_all(&["join di leavers", "suspend leavers"]).await;
+    let later = ["suspend ana", "join bo leavers", "revoke-all cy", "grant cy read payslips"];
+    let flags = cluster.archive_and_leave_out(&later).await;
+    cluster.restore_from(0, &flags).await.succeeded();
+    cluster.wait_for_node(0).await.unwrap();
+    strike_off_unknown_servers(&cluster, &cluster.nodes()[0].url).await;
+
+    let owed = [
+        r#"{"op":"suspend","subject":"ana"}"#,
+        r#"{"op":"join","subject":"bo","group":"leavers"}"#,
+        r#"{"op":"revoke","subject":"cy","action":"read","resource":"ward/4"}"#,
+    ];
+    for line in owed {
+        cluster.inforce("release").run().await.ended(1, line);
+        cluster.inforce("apply -").feed(line).await.succeeded();
+    }
+    cluster.run_all(&["release"]).await;
+}
+
+#[tokio::test]
+async fn a_release_that_was_practised_on_a_rehearsal_accepts_nothing_for_a_real_restore() {
+    let cluster = Cluster::start(0).await;
+    cluster.write([reader("bo").grant()]).await;
+    let flags = cluster.archive_and_leave_out(&["suspend bo"]).await;
+    cluster.lose_every_disk();
+    let line = format!("{} {flags}", cluster.backups()[0].display());
+    restore(&cluster, 0..3, &line).run().await.succeeded();
+    cluster.run_all(&["release --accept-doubts", "backup rehearsed"]).await;
+
+    cluster.lose_every_disk();
+    restore(&cluster, 0..3, "rehearsed --old-nodes-are-stopped").run().await.succeeded();
+    cluster.inforce("release").run().await.ended(1, "a lock-out of bo");
+}
+
+#[tokio::test]
+async fn a_restore_carries_the_revocations_of_a_later_history_and_owes_it_its_lockouts() {
+    let cluster = Cluster::start(0).await;
+    cluster.write([reader("bo").grant()]).await;
+    cluster.archive_and_leave_out(&[]).await;
+    cluster.restore_from(0, "--replay").await.succeeded();
+    cluster.run_all(&["release"]).await;
+    strike_off_unknown_servers(&cluster, &cluster.nodes()[0].url).await;
+    let stolen = cluster.plan_server(&cluster.config().server).unwrap();
+    cluster.inforce("cert revoke").arg(stolen.tls.join("cert.pem")).run().await.succeeded();
+    cluster.archive_and_leave_out(&["suspend bo"]).await;
+    // Only the log is to know.
+    for list in [cluster.dir().join("ca"), cluster.operator_tls().to_owned()] {
+        _ = std::fs::remove_file(list.join("crl.pem"));
+    }
+
+    cluster.restore_from(0, "--replay").await.ended(0, "IN DOUBT");
+    let refused = cluster.inforce("release").run().await;
+    for doubt in ["a lock-out of bo", "is of another history"] {
+        refused.ended(1, doubt);
+    }
+    assert!(!refused.stderr.contains("the revocation of"), "{}", refused.stderr);
+    cluster.run_all(&["release --accept-doubts"]).await;
+    let dialed = dialer(&stolen.tls).dial(&cluster.nodes()[0].address, Purpose::Feed).await;
+    assert!(matches!(dialed, Err(LinkError::Revoked)), "{:?}", dialed.err());
 }

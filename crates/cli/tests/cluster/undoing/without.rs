@@ -250,7 +250,9 @@ async fn a_providers_request_in_a_left_out_file_is_repeated_only_after_all_befor
     let [up_to_it, after_it] = [&requests[..=mistake], &requests[mistake + 1..]].map(<[_]>::concat);
     let without_its_line = file.replacen(requests[mistake].lines().next().unwrap(), "", 1);
     let apply = || cluster.inforce("apply - --allow-unknown --lift-lockout");
-    for edited in [&after_it, &without_its_line] {
+    let mending = json!(reader("cy").revoke());
+    let with_a_request_more = format!("{up_to_it}{mending}\n{{\"request\":\"end\"}}\n{after_it}");
+    for edited in [&after_it, &without_its_line, &with_a_request_more] {
         apply().feed(edited).await.ended(2, "restore again with --without");
     }
     assert_eq!(cluster.export().await, restored);
