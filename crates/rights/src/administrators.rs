@@ -280,6 +280,14 @@ impl Administrators {
         theirs.filter_map(|(&id, _)| self.token(Credential::Token(id))).collect()
     }
 
+    /// Whether revoking the token `id` of `name` would end any: that one, or one that has replaced it.
+    pub fn has_token_or_successor(&self, name: &Name, id: Position) -> bool {
+        match self.tokens.get(&id) {
+            Some(token) => token.to == *name,
+            None => self.tokens.values().any(|it| it.may_follow(name, id)),
+        }
+    }
+
     /// Whether `action` leaves an administrator with fewer rights, and does nothing else.
     pub fn only_takes_rights(&self, action: &Administration) -> bool {
         let Administration::Rights(

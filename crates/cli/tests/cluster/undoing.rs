@@ -6,7 +6,7 @@ mod without;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use inforce_api::{AuditQuery, Timestamp};
+use inforce_api::{AuditOutcome, AuditQuery, Timestamp};
 use inforce_local::Process;
 use reqwest::Method;
 use serde_json::json;
@@ -38,7 +38,8 @@ async fn requests_that_were_left_out_are_neither_merged_nor_split() {
     let query = AuditQuery { resource, oldest_first: true, ..AuditQuery::default() };
     let entries = cluster.client.audit(&query).await.unwrap().entries;
     let of_waiting = [reader("nobody").revoke()];
-    let repeated = entries.into_iter().map(|it| it.changes).filter(|it| *it != of_waiting);
+    let applied = entries.into_iter().filter(|it| it.outcome == AuditOutcome::Applied);
+    let repeated = applied.map(|it| it.changes).filter(|it| *it != of_waiting);
     assert_eq!(Vec::from_iter(repeated), requests);
 }
 

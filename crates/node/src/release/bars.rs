@@ -2,13 +2,19 @@
 
 use std::collections::HashSet;
 
-use inforce_api::{ADOPTABLE, Change, DEACTIVATED, FactKind, Name, StoreInfo, Timestamp, unix_ms};
+use inforce_api::{
+    ADOPTABLE, Change, DEACTIVATED, FactKind, MAX_CHANGES, Name, StoreInfo, Timestamp, unix_ms,
+};
 use inforce_ledger::{Ledger, Pin, Store, StoredTuple, Triple, also_covered};
 use inforce_model::ALL_GROUPS;
 use inforce_scim::Directory;
 use inforce_state::State;
 
 use super::names::{subject_of, subjects_in};
+
+/// The facts of one subject that are listed. It is more than one request can give, so a list that is cut
+/// still has one that the request has not given.
+const MAX_HELD: usize = MAX_CHANGES + 1;
 
 /// A state at one position, which can be read on any thread. Making it copies next to nothing.
 pub(super) struct Facts {
@@ -50,7 +56,7 @@ impl Facts {
             Grant { subject, action, resource, expires_at } => {
                 grant_ends_by(subject, action, resource, end_of(*expires_at))
             }
-            RevokeAll { subject } => self.holds_nothing(subject),
+            RevokeAll { subject } => self.holdings(subject).next().is_none(),
             Suspend { subject } if subject.as_str() == DEACTIVATED => {
                 self.is_suspended(subject) || self.ledger.members_of(subject, 1).next().is_none()
             }
@@ -159,16 +165,22 @@ impl Facts {
         end <= limit.max(self.now_ms)
     }
 
-    /// Whether `revoke_all` would find nothing.
-    fn holds_nothing(&self, subject: &Name) -> bool {
+    /// The keys of all that `revoke_all` would take from `subject`.
+    pub(super) fn holdings(&self, subject: &Name) -> impl Iterator<Item = Change> + use<'_> {
         let untyped = also_covered(subject).and_then(|it| Name::new(it).ok());
-        untyped.iter().chain([subject]).all(|it| self.has_no_facts(it))
+        untyped.into_iter().chain([subject.clone()]).flat_map(|it| self.facts_of(&it))
     }
 
-    fn has_no_facts(&self, name: &Name) -> bool {
-        self.ledger.grants_of(name).next().is_none()
-            && !self.ledger.groups_of(name).any(|it| is_plain(&it))
-            && self.pin.tuples_of(name).all(|it| it.is_wildcard() || it.is_bound)
+    fn facts_of(&self, subject: &Name) -> Vec<Change> {
+        let grants = self.ledger.grants_of(subject).map(|it| Change::Revoke {
+            subject: subject.clone(),
+            action: it.action,
+            resource: it.resource,
+        });
+        let groups = self.ledger.groups_of(subject).filter(|it| is_plain(it));
+        let groups = groups.map(|group| Change::Leave { subject: subject.clone(), group });
+        let tuples = self.pin.tuples_of(subject).filter(|it| !it.is_wildcard() && !it.is_bound);
+        grants.chain(groups).chain(tuples.filter_map(|it| it.delete())).take(MAX_HELD).collect()
     }
 
     /// In its own name, since any other lock-out ends in another way.
@@ -176,7 +188,7 @@ impl Facts {
         let is_suspended = |it: &str| self.ledger.is_suspended(it);
         let untyped = subject_of(subject);
         self.in_any_spelling(&untyped, is_suspended)
-            && (untyped == **subject || is_suspended(subject) || self.has_no_facts(subject))
+            && (untyped == **subject || is_suspended(subject) || self.facts_of(subject).is_empty())
     }
 
     fn is_deactivated(&self, subject: &str) -> bool {

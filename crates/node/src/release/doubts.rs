@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use inforce_api::{Administration, Change, Problem, ProblemKind, Rights, RightsChange};
 use inforce_protocol::CertificateId;
-use inforce_rights::{Administrators, Credential};
+use inforce_rights::Administrators;
 use inforce_state::State;
 
 use super::bars::locked_out_by;
@@ -108,9 +108,8 @@ impl Authority {
                 administrators.contains(name).then(|| format!("the dismissal of {name}"))
             }
             Administration::Rights(RevokeToken { name, id }) => (administrators)
-                .token(Credential::Token(*id))
-                .filter(|_| administrators.tokens_of(name).iter().any(|it| it.id == *id))
-                .map(|_| format!("the revocation of token {id} of {name}")),
+                .has_token_or_successor(name, *id)
+                .then(|| format!("the revocation of token {id} of {name}")),
             Administration::Rights(Appoint { name, rights, .. } | Amend { name, rights, .. }) => {
                 let exceeds = administrators.rights(name).is_some_and(|it| exceeds(it, rights));
                 exceeds.then(|| format!("a change that took rights from {name}"))

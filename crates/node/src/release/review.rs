@@ -151,6 +151,7 @@ impl Review {
     fn demand_all_of(&mut self, entry: &AuditEntry) {
         let target = entry.reason.as_ref().and_then(|it| Operation::id_in_reason(it));
         let mut within = HashSet::<Change>::new();
+        let mut ended: Vec<&Change> = Vec::new();
         for change in entry.changes.iter().rev() {
             let is_bar = match change {
                 Change::Join { group, .. } if group.as_str() != DEACTIVATED => {
@@ -161,22 +162,17 @@ impl Review {
                 }
                 _ => true,
             };
-            if is_bar && self.word_on(change).is_some_and(|it| !within.contains(&it)) {
+            let is_last = self.word_on(change).is_some_and(|it| !within.contains(&it));
+            if is_bar && is_last {
                 self.demand(change, target);
             }
             if let Change::RevokeAll { .. } = change {
+                ended.extend((!is_last && !is_providers(entry)).then_some(change));
                 self.offboarded.extend(self.word_on(change));
             }
             within.extend(self.word_on(change).into_iter().chain(offboarding_ended_by(change)));
         }
-        // An offboarding that its own request has ended has still taken something.
-        let offboards = entry.changes.iter().any(|it| matches!(it, Change::RevokeAll { .. }));
-        let removed = entry.effects.iter().flatten().filter(|it| !it.added);
-        for effect in removed.filter(|_| offboards && !is_providers(entry)) {
-            for key in self.facts.keys_of_effect(effect).iter().filter(|it| !within.contains(*it)) {
-                self.demand(key, None);
-            }
-        }
+        ended.into_iter().for_each(|it| self.demand_no_more(it, &within));
         if is_providers(entry) {
             self.provided.extend(within.iter().cloned());
         }
@@ -193,6 +189,21 @@ impl Review {
                 let Findings { lifted, undone, .. } = &mut self.findings;
                 if is_lockout { lifted } else { undone }.insert(line_of(&bar));
             }
+        }
+    }
+
+    /// An `offboarding` whose own request has `given` something still takes all else, but for what the
+    /// hold has given since.
+    fn demand_no_more(&mut self, offboarding: &Change, given: &HashSet<Change>) {
+        let Some(subject) = locked_out_by(offboarding) else { return };
+        let untyped = Name::new(subject_of(subject)).expect("it is no longer than a name");
+        for bar in self.under_last_names(offboarding, None) {
+            let is_meant = |key: &Change| {
+                let as_given = renamed(key.clone(), 0, &untyped);
+                self.said.contains(key) || as_given.iter().chain([key]).any(|it| given.contains(it))
+            };
+            let held = locked_out_by(&bar).into_iter().flat_map(|it| self.facts.holdings(it));
+            self.findings.lifted.extend(held.filter(|it| !is_meant(it)).map(|it| line_of(&it)));
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a release demands of a hold's own changes, and of single kinds of later request.
 
-use inforce_api::{AuditPage, DEACTIVATED};
+use inforce_api::{AuditPage, DEACTIVATED, Rights, RightsChange, time};
+use inforce_rights::Credential;
 
 use super::*;
 
@@ -97,7 +98,8 @@ fn a_lockout_counts_beside_other_changes_unless_its_own_request_ends_it() {
     assert_eq!(undone(own.clone(), &[chart("grant", "bo")]), [on("revoke_all", "bo")]);
     let mut alike = own.as_array().unwrap().clone();
     alike.push(chart("grant", "bo"));
-    assert_eq!(undone(own, &alike), [on("revoke_all", "bo")]);
+    assert_eq!(undone(own.clone(), &alike), [on("revoke_all", "bo")]);
+    assert_eq!(undone(own, &[member("join", "cy", "staff")]), [member("leave", "cy", "staff")]);
 }
 
 #[test]
@@ -115,7 +117,8 @@ fn a_file_may_end_its_own_lockouts_and_the_provider_its_own() {
 #[test]
 fn a_deactivation_is_undone_under_any_spelling() {
     let mut old = Cluster::new();
-    old.hire("ana");
+    let ana = old.hire("Ana");
+    old.provide(ana, "Ana", false);
     let mut held = old.restored_to(old.end()).0;
     let own = member("join", "ana", DEACTIVATED);
     held.write(json!([on("suspend", DEACTIVATED), own]));
@@ -170,6 +173,48 @@ fn an_undo_owes_nothing_to_its_mistake_but_all_to_a_later_request() {
     assert_eq!(old.restored_without(lockout).refusal(false), None);
     let demands = old.restored_without(rename).demands(false);
     assert_eq!(Vec::from_iter(demands.iter().map(|it| &it["object"])), ["user:mora"]);
+}
+
+#[test]
+fn a_suspension_is_owed_although_an_earlier_one_has_been_repeated() {
+    let mut old = Cluster::new();
+    old.write(json!([chart("grant", "ana")]));
+    let cut = old.end();
+    ["suspend", "resume", "suspend"].iter().for_each(|it| old.write(json!([on(it, "ana")])));
+    let (mut held, file) = old.restored_to(cut);
+    held.repeat(&file[..2]);
+    assert_eq!(held.demands(false), [on("suspend", "ana")]);
+}
+
+#[test]
+fn the_revocation_of_a_replaced_token_is_owed_to_its_successor() {
+    let omar = || Name::new("omar").unwrap();
+    let act = |cluster: &mut Cluster, token: Option<Position>, action| {
+        let holder = |id| Actor { name: omar(), credential: Credential::Token(id) };
+        let act = Act::new(token.map_or_else(Actor::root, holder), action, None);
+        let act = Act { secret_hash: Some([0; 32]), ..act };
+        cluster.append(Command::Act(act.into(), InForceStamp::default(), None).encode());
+        cluster.replay.history().position()
+    };
+    let issue =
+        || Administration::IssueToken { name: omar(), expires_at: time(*NOW_MS + 3_600_000) };
+    let mut old = Cluster::new();
+    let rights = Rights { operate: true, ..Rights::default() };
+    let appointment = RightsChange::Appoint { name: omar(), rights, directory: None };
+    act(&mut old, None, Administration::Rights(appointment));
+    let leaked = act(&mut old, None, issue());
+    let successor = act(&mut old, Some(leaked), issue());
+    let revoke = || Administration::Rights(RightsChange::RevokeToken { name: omar(), id: leaked });
+    act(&mut old, Some(successor), revoke());
+    let cut = old.end();
+    act(&mut old, None, revoke());
+
+    let mut held = old.restored_to(cut).0;
+    let tokens = held.replay.state.administrators.tokens_of(&omar());
+    assert_eq!(Vec::from_iter(tokens.iter().map(|it| it.id)), [successor]);
+    assert!(held.refusal(false).is_some_and(|it| it.contains("the revocation of token")));
+    act(&mut held, None, revoke());
+    assert_eq!(held.refusal(false), None);
 }
 
 /// Each search may have to read a segment. The trail has the positions up to 5,000 that follow `lost`.
