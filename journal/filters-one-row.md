@@ -54,6 +54,6 @@ A query whose columns are not all those of one row raises `BadArgument` when it 
 | --- | --- |
 | `id` or a column is in a table that the query does not join, as when it reads an alias | Give the alias's columns. |
 | A column is in another alias of the rows' table than `id` is, or in Django lacks its prefix | Use one alias or path, or plan the column with `via`. |
-| A filter in `with_loader_criteria` does not reach an alias, or SQLAlchemy ignores the option | Set `include_aliases`, or give the alias its own filter. Give the option to the outermost statement. |
+| A filter in `with_loader_criteria` does not reach an alias, or SQLAlchemy ignores the option | Set `include_aliases`, or give the alias its own filter. Give the option to the outermost statement. An alias of a subclass with its own table needs `flat=True`. |
 | Django joins the rows' table twice, for two calls of `filter`, or for `values` or an aggregate | Put all conditions into one `filter`, before those. |
 | A `FilteredRelation` has a `many` column, whose `OuterRef` Django leaves on another join | Use `filter`. |

@@ -55,3 +55,16 @@ def test_a_panic_reaches_c99_as_a_status():
     """With no INFORCE_CACHE the guard's handle is NULL, at which the library panics."""
     guard = subprocess.run(BUILT / "c-guard", env={}, capture_output=True, check=True)
     assert b"panicked" in guard.stderr and b"Status: 500" in guard.stdout
+
+
+def test_each_guard_of_nodejs_asks_its_own_cache(cluster):
+    program = f"""
+        const {{ requires }} = await import("{SERVERS["nodejs"][1].as_uri()}");
+        const cache = (answer) => ({{ forRequest: () => ({{ checkWaiting: async () => answer }}) }});
+        const [site, store] = [true, false].map((it) => requires(cache(it), "read", () => "ward/4"));
+        const request = {{ headers: {{}} }};
+        const response = {{ writeHead: (status) => process.exit(status === 403 ? 0 : 1) }};
+        await site(request, response, () => store(request, response, () => process.exit(1)));
+    """
+    argv = ["node", "--input-type=module", "--eval", program, "-", cluster.cache]
+    subprocess.run(argv, check=True, timeout=60)

@@ -185,8 +185,8 @@ fn link_c(profile: &str) -> Result<()> {
 
 /// `setup` is a shell statement that chooses the clusters' settings, or is empty.
 pub(crate) fn conform(language: &str, setup: &str) -> Result<()> {
-    // Pytest imports even the files that `-k` leaves out, and this one needs Python's SDK built.
-    let ignore = "--ignore sdks/conformance/test_python_sql.py";
+    // Pytest imports even the files that `-k` leaves out, and these need Python's SDK built.
+    let ignore = "--ignore-glob '*/test_python_sql*.py'";
     pytest(&format!("sdks/conformance examples/middleware {ignore} -k {language}"), setup)
 }
 

@@ -10,15 +10,17 @@ import { BadArgument, Cache, NotCurrent } from "inforce";
 
 /**
  * Lets a request through only if its user may do `action` on `resourceOf(request)`. Later handlers can
- * make further checks with `request.inforce`, and all share one proof.
+ * make further checks with `request.inforce`, which asks the last guard's `cache` and shares its proof.
  */
 export function requires(cache, action, resourceOf) {
   return async (request, response, next) => {
-    request.inforce ??= cache.forRequest();
+    // An earlier guard's handle may be another store's.
+    const own = cache.forRequest();
+    request.inforce = own;
     let allowed;
     try {
       // Unlike `check`, this lets other requests run if it has to wait for a lease.
-      allowed = await request.inforce.checkWaiting(user(request), action, resourceOf(request));
+      allowed = await own.checkWaiting(user(request), action, resourceOf(request));
     } catch (error) {
       // Not a denial: this server does not know, and another may.
       if (error instanceof NotCurrent) return response.writeHead(503, { "retry-after": "1" }).end();

@@ -169,8 +169,8 @@ class Cache:
         """
         question = _plan_question(subject, action, type, columns)
         if wait is None:
-            return Plan(self._handle.plan(question, at_least, GRACE, None))
-        return Plan(_waiting(wait, self._handle.plan, question, at_least))
+            return Plan(self._handle.plan(question, at_least, GRACE, None), question)
+        return Plan(_waiting(wait, self._handle.plan, question, at_least), question)
 
     def hold(
         self,
@@ -253,7 +253,8 @@ class Cache:
     ) -> Plan:
         """`plan`, which works on the event loop, but never waits there."""
         question = _plan_question(subject, action, type, columns)
-        return Plan(await self._waiting_async(wait, self._handle.plan, question, at_least))
+        planned = await self._waiting_async(wait, self._handle.plan, question, at_least)
+        return Plan(planned, question)
 
     def _about(self, resource: str, links: Links | None, parents: Sequence[str] | None) -> Handle:
         if links is None and parents is None:

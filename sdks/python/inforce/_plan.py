@@ -66,11 +66,12 @@ class Plan:
     `filter` is False, or a tree of "and", "or", "in" and "not_in".
     """
 
-    __slots__ = ("_columns", "_json", "filter", "position", "token")
+    __slots__ = ("_columns", "_json", "_question", "filter", "position", "token")
 
-    def __init__(self, planned: str) -> None:
+    def __init__(self, planned: str, question: bytes = b"") -> None:
         fields = json.loads(planned)
         self._json = planned
+        self._question = question
         self._columns: dict[str, dict[str, object]] = {"id": {}, **fields["columns"]}
         self.filter: Any = fields["filter"]
         self.position: int = fields["position"]

@@ -9,15 +9,16 @@ import sqlalchemy as sa
 from sqlalchemy.engine import Dialect
 from sqlalchemy.ext.compiler import compiles
 from sqlalchemy.sql.compiler import SQLCompiler
-from sqlalchemy.sql.functions import FunctionElement
 
 from inforce._conversions import converts
 from inforce._errors import BadArgument
 from inforce._plan import IdType, Plan, Sql
 from inforce._sqlalchemy_criteria import guard_statements
-from inforce._sqlalchemy_row import Named, OneRow, Via
+from inforce._sqlalchemy_lambdas import guard_lambdas, refuse_within_lambda
+from inforce._sqlalchemy_row import Named, OneRow, Part, Via
 
 guard_statements()
+guard_lambdas()
 
 DIALECTS: dict[str, Dialect] = {
     it: sa.make_url(f"{it}://").get_dialect()() for it in ("sqlite", "postgresql")
@@ -40,7 +41,7 @@ class _Stored(NamedTuple):
     type: IdType
 
 
-class _Test(FunctionElement[Any]):
+class _Test(Part):
     """A test of one column. With a type, SQLite would get `= 1` after it, and use no index.
 
     It has a `_Form` for each dialect. SQLAlchemy reuses what it has compiled with another
@@ -57,7 +58,7 @@ class _InferredTest(_Test):
     inherit_cache = True
 
 
-class _Form(FunctionElement[Any]):
+class _Form(Part):
     """Its arguments are the SQL, the column, the number in the SQL's comment, and its lists."""
 
     name = "inforce_form"
@@ -83,9 +84,10 @@ def _compile(test: _Test, compiler: SQLCompiler, **options: Any) -> str:
     dialect = "sqlite" if compiler.dialect.name == "default" else compiler.dialect.name
     if dialect not in DIALECTS:
         raise BadArgument(f"a plan has no SQL for {dialect}", "bad_setting")
-    form: Any = dict(zip(DIALECTS, test.clauses))[dialect]
-    text, column, number, *lists = form.clauses
+    form: Any = dict(zip(DIALECTS, test.arguments))[dialect]
+    text, column, number, *lists = form.arguments
     marked = {"@": repeat(column), "#": repeat(number), "?": cycle(lists)}
+    options = {**options, "inforce_test": True}
     return re.sub("[@?#]", lambda it: compiler.process(next(marked[it[0]]), **options), text.name)
 
 
@@ -108,6 +110,7 @@ def _compile_inferred(test: _InferredTest, compiler: SQLCompiler, **options: Any
 
 
 def condition(plan: Plan, columns: Mapping[str, Any]) -> Any:
+    refuse_within_lambda()
     plan._demand(columns, lambda it: isinstance(it, sa.Select))
     values = {name: _value(name, it) for name, it in columns.items()}
     stored = {name: {at: _stored(name, it, at) for at in DIALECTS} for name, it in values.items()}
@@ -130,10 +133,13 @@ def condition(plan: Plan, columns: Mapping[str, Any]) -> Any:
         kind = Via if name in plan._via() else Named
         return kind(sa.literal_column(name), own[name].exists() if name in own else values[name])
 
+    others = (named(it) for it in columns if it != "id")
+    row = OneRow(sa.bindparam(None, plan._question), columns["id"], *others)
     if plan.filter is False:
-        return sa.false()
+        # Beside `false()`, SQLAlchemy would drop the row, and with it every check of the statement.
+        return sa.and_(sa.literal_column("1") == sa.literal_column("0"), row)
     listed = plan._fold(lambda is_and, parts: (sa.and_ if is_and else sa.or_)(*parts), test)
-    return sa.and_(listed, OneRow(columns["id"], *(named(it) for it in columns if it != "id")))
+    return sa.and_(listed, row)
 
 
 def _with_own_table(rows: Any, id: Any) -> Any:

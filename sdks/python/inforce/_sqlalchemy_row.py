@@ -12,7 +12,7 @@ from typing import Any, NoReturn
 
 import sqlalchemy as sa
 from sqlalchemy.ext.compiler import compiles
-from sqlalchemy.sql import operators
+from sqlalchemy.sql import operators, visitors
 from sqlalchemy.sql.compiler import SQLCompiler
 from sqlalchemy.sql.functions import FunctionElement
 
@@ -24,18 +24,41 @@ TIE = (
 )
 
 
-class OneRow(FunctionElement[Any]):
-    """Is true, or an error. Its arguments are the id, and each other column as a `Named`."""
+class Part(FunctionElement[Any]):
+    """A part of a filter, which has arguments as a function does."""
+
+    inherit_cache = True
+
+    @property
+    def arguments(self) -> list[Any]:
+        """SQLAlchemy's `clauses` is remembered, even by a copy that it turns to an alias."""
+        clauses: Any = self.clause_expr.element
+        return list(clauses)
+
+
+class OneRow(Part):
+    """Is true, or an error. Its arguments are the plan's question, the id, and each other
+    column as a `Named`. Every filter has one.
+    """
 
     name = "inforce_row"
     inherit_cache = True
 
     @property
     def _from_objects(self) -> Any:
-        return self.clauses.clauses[0]._from_objects
+        return self.row[0]._from_objects
+
+    @property
+    def question(self) -> Any:
+        """A parameter that is never sent, and says whose filter this is."""
+        return self.arguments[0]
+
+    @property
+    def row(self) -> list[Any]:
+        return self.arguments[1:]
 
 
-class Named(FunctionElement[Any]):
+class Named(Part):
     """Its arguments are a column's name, and its value or the `exists` of its many values."""
 
     name = "inforce_named"
@@ -52,12 +75,12 @@ class Via(Named):
 def _compile(row: OneRow, compiler: SQLCompiler, **options: Any) -> str:
     # A condition that is only printed is in no statement.
     if compiler.stack:
-        id, *columns = row.clauses
+        id, *columns = row.row
         ids = _Trial(compiler, [], "id").outer_columns(id, options)
         if ids:
             statement = _Statement(compiler.stack[-1], ids)
             for column in columns:
-                name, value = column.clauses
+                name, value = column.arguments
                 trial = _Trial(compiler, ids, name.name)
                 read = trial.outer_columns(value, options)
                 is_many = isinstance(value, sa.Exists)
@@ -70,18 +93,12 @@ def _compile(row: OneRow, compiler: SQLCompiler, **options: Any) -> str:
                     )
                 for it in read:
                     statement.check(name.name, it.table, isinstance(column, Via))
-                    statement.vias |= _names([it]) if isinstance(column, Via) else set()
-            if "for_loader_criteria" in row._annotations and not loads_relationship(compiler):
-                statement.check_aliases()
-            # Only a trial of the loader criteria has that.
-            filtered: set[str] = getattr(compiler, "inforce_filtered", set())
-            filtered.update(statement.home, statement.vias)
     return "1 = 1"
 
 
-def loads_relationship(compiler: Any) -> bool:
-    """Such a statement is SQLAlchemy's own, and joins a copy of the parents that it has already."""
-    return len(getattr(compiler.stack[0].get("compile_state"), "current_path", ())) > 0
+def rows_in(expression: Any) -> Iterator[OneRow]:
+    """Stands for each filter in an expression, at any depth."""
+    return (it for it in visitors.iterate(expression) if isinstance(it, OneRow))
 
 
 class _Trial:
@@ -160,8 +177,6 @@ class _Statement:
         joins = [it for it in froms if isinstance(it, sa.Join)]
         where = getattr(statement, "_where_criteria", ())
         self.conditions = [*where, *(it.onclause for it in joins)]
-        self.froms = froms
-        self.vias: set[str] = set()
         own = _names(froms)
         around = _names(entry["correlate_froms"]) - own
         self.joined = _joined_to(self.home, entry)
@@ -184,18 +199,6 @@ class _Statement:
                 f"{name} reads another alias of the rows' table than id does: give both from the "
                 "same one, or plan it with `via` if it is another row's"
             )
-
-    def check_aliases(self) -> None:
-        """Loader criteria are meant for each copy of the table, and SQLAlchemy passes some over."""
-        demands = _parts(self.conditions, (operators.and_,))
-        filtered = self.home | self.vias | _names(it for it in demands if isinstance(it, OneRow))
-        for table in self.froms:
-            is_copy = isinstance(table, sa.Table | sa.Alias) and _ids_in(table, self.ids)
-            if is_copy and table.name not in filtered:
-                _refuse(
-                    "the loader criteria do not reach an alias of their table: give that its own "
-                    "filter, as in where(plan.sqlalchemy(id=alias.id))"
-                )
 
     def _equates(self, *columns: Any) -> bool:
         demands = _parts(self.conditions, (operators.and_,))
