@@ -14,6 +14,8 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::permit::Permit;
+use crate::rejection::Rejection;
+use crate::smuggling::Screen;
 
 /// An exchange takes a hold if a body is larger, or if the reply's head or its body takes longer.
 pub(crate) const SHORT_BYTES: usize = 64 << 10;
@@ -53,18 +55,23 @@ impl Start {
         timeout(SHORT_TIME, gather).await.unwrap_or(Ok(())).map(|()| start)
     }
 
+    pub(crate) fn pass(&self, screen: &mut Screen) -> Result<(), Rejection> {
+        screen.admit(&self.bytes)
+    }
+
     /// This, which must have been checked, and then each piece of `rest` once it has been. So is the
-    /// body's end, which may be what commits an upload.
+    /// body's end, which may be what commits an upload. The pieces must pass the `screen` too.
     pub(crate) fn followed_by(
         self,
         body: Incoming,
+        screen: Option<Screen>,
         permit: &Arc<Permit>,
         cut: &CancellationToken,
     ) -> Body {
         if self.is_whole || body.is_end_stream() {
             return whole(self.bytes);
         }
-        let rest = Rest { body, unchecked: Self::default(), permit: Arc::clone(permit) };
+        let rest = Rest { body, screen, unchecked: Self::default(), permit: Arc::clone(permit) };
         let rest = stream::try_unfold((Some(rest), cut.clone()), async |(rest, cut)| {
             let Some(mut rest) = rest else { return Ok::<_, BodyError>(None) };
             let Self { bytes, is_whole } = rest.next().await.inspect_err(|_| cut.cancel())?;
@@ -86,6 +93,7 @@ impl Start {
 
 struct Rest {
     body: Incoming,
+    screen: Option<Screen>,
     unchecked: Start,
     permit: Arc<Permit>,
 }
@@ -93,11 +101,14 @@ struct Rest {
 impl Rest {
     /// The next piece, once it has been checked. What is read meanwhile waits for the check after that.
     async fn next(&mut self) -> Result<Start, BodyError> {
-        let Self { body, unchecked, permit } = self;
+        let Self { body, screen, unchecked, permit } = self;
         if unchecked.bytes.is_empty() && !unchecked.is_whole {
             unchecked.read(body).await?;
         }
         let piece = std::mem::take(unchecked);
+        if let Some(screen) = screen {
+            piece.pass(screen).inspect_err(|&why| permit.end(why))?;
+        }
         let mut confirmed = pin!(permit.confirm());
         loop {
             let has_ended = piece.is_whole || unchecked.is_whole;

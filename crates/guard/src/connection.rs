@@ -188,7 +188,11 @@ impl Connection {
             }
             http.poll_without_shutdown(context)
         });
-        if served.await.is_err() && self.is_held() {
+        let served = served.await;
+        if let Some(error) = served.as_ref().err().filter(|it| it.is_parse()) {
+            tracing::warn!(%error, "a request is not valid HTTP, and has not been passed on");
+        }
+        if served.is_err() && self.is_held() {
             self.cut.cancel();
             return None;
         }

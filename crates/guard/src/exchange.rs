@@ -15,10 +15,11 @@ use tokio::time::{Instant, timeout};
 use crate::body::{Body, SHORT_BYTES, SHORT_TIME, Start, whole};
 use crate::connection::Connection;
 use crate::path::Target;
-use crate::permit::{Claim, Permit};
+use crate::permit::{Claims, Permit};
 use crate::records::Asked;
 use crate::rejection::Rejection;
 use crate::routes::{Routes, is_unambiguous};
+use crate::smuggling::Screen;
 use crate::upstream::Link;
 use crate::{Guard, headers};
 
@@ -32,6 +33,7 @@ pub(crate) async fn answer(
         return pending().await;
     }
     let version = request.version();
+    let has_body = !request.body().is_end_stream();
     let mut reply = match forward(&connection, request).await {
         Ok(reply) => reply,
         Err(_) if connection.cut.is_cancelled() => return pending().await,
@@ -40,7 +42,12 @@ pub(crate) async fn answer(
                 connection.guard.judge.records.no_application.inc();
             }
             connection.link.lock().take();
-            rejection.reply().map(whole)
+            let mut reply = rejection.reply().map(whole);
+            // The body may be unread, and hyper then closes without having said so.
+            if has_body {
+                reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            reply
         }
     };
     // In any other version, hyper would keep a connection of HTTP/1.0 alive against the header.
@@ -74,19 +81,22 @@ async fn forward(
     connection.is_known.store(true, Relaxed);
     let is_websocket = headers::pass_request(&mut head.headers, has_body).inspect_err(reject)?;
     let is_long = is_websocket || body.size_hint().upper().is_none_or(|it| it > SHORT_BYTES as u64);
-    let claim = claim(routes, &mut head);
+    let claims = claims(routes, &mut head);
     asked.subject = head.headers.get(&routes.subject_header).cloned();
 
     // A short body is read first, so that one check serves the whole request.
     let start = if is_long { Ok(Start::default()) } else { Start::of(&mut body).await };
     let start = start.map_err(|_| Rejection::Ambiguous("the body has broken off"))?;
-    let permit = Permit::obtain(judge, asked, claim).await?;
+    let mut screen = Screen::new(&routes.subject_header);
+    let claims = claims.and_then(|it| start.pass(&mut screen).map(|()| it));
+    let permit = Permit::obtain(judge, asked, claims).await?;
     if is_long {
         connection.hold(&permit).await?;
     }
     head.version = Version::HTTP_11;
-    let body = start.followed_by(body, &permit, &connection.cut);
-    let mut sending = pin!(send(connection, Request::from_parts(head, body)));
+    let screen = (!judge.records.is_shadow).then_some(screen);
+    let body = has_body.then(|| start.followed_by(body, screen, &permit, &connection.cut));
+    let mut sending = pin!(send(connection, &permit, head, body));
     let reply = match timeout(SHORT_TIME, &mut sending).await {
         Ok(reply) => reply,
         Err(_) => tokio::try_join!(sending, connection.hold(&permit)).map(|(reply, ())| reply),
@@ -101,7 +111,7 @@ async fn forward(
     } else if is_websocket {
         permit.confirm().await?;
         headers::name_the_upgrade(&mut head.headers);
-        _ = connection.upgraded.set(permit);
+        _ = connection.upgraded.set(Arc::clone(&permit));
         whole("")
     } else {
         return Err(no_application("it switched protocols unasked"));
@@ -113,7 +123,7 @@ async fn forward(
 }
 
 /// What must be allowed for a request. Its head is left as the application must see it.
-fn claim(routes: &Routes, head: &mut Parts) -> Result<Claim, Rejection> {
+fn claims(routes: &Routes, head: &mut Parts) -> Result<Claims, Rejection> {
     headers::remove_the_misleading(&mut head.headers, &routes.subject_header);
     if !is_unambiguous(&head.method) || headers::overrides_the_method(&head.headers) {
         return Err(Rejection::Ambiguous("a method is in capitals, and no header may override it"));
@@ -121,23 +131,41 @@ fn claim(routes: &Routes, head: &mut Parts) -> Result<Claim, Rejection> {
     let Target { segments, uri } = Target::of(&head.uri)?;
     head.uri = uri;
     let subject = headers::subject(&head.headers, &routes.subject_header)?;
-    routes.claim(subject, &head.method, &segments).ok_or(Rejection::NoRoute)
+    let claim = |method, path| routes.claim(subject, method, path).ok_or(Rejection::NoRoute);
+    let second = headers::second_path(&head.method, &head.headers)?;
+    let other = second.as_ref().map(|(method, target)| claim(method, &target.segments));
+    Ok(Claims { own: claim(&head.method, &segments)?, other: other.transpose()? })
 }
 
+/// An application may close a kept link at any time. So only a request that can be sent again takes one.
 async fn send(
     connection: &Connection,
-    request: Request<Body>,
+    permit: &Permit,
+    head: Parts,
+    body: Option<Body>,
 ) -> Result<Response<Incoming>, Rejection> {
-    let kept = connection.link.lock().take().filter(Link::is_reusable);
-    let mut link = match kept {
-        Some(link) => link,
-        None => Link::open(&connection.guard.upstream, connection.cut.clone(), &connection.links)
-            .await
-            .map_err(no_application)?,
-    };
+    let can_repeat = body.is_none() && head.method.is_safe();
+    let kept = connection.link.lock().take().filter(|it| can_repeat && it.is_reusable());
+    if let Some(link) = kept {
+        match send_over(link, connection, Request::from_parts(head.clone(), whole(""))).await {
+            Err(error) if !error.is_parse() => permit.confirm().await?,
+            reply => return reply.map_err(no_application),
+        }
+    }
+    let link = Link::open(&connection.guard.upstream, connection.cut.clone(), &connection.links);
+    let link = link.await.map_err(no_application)?;
+    let request = Request::from_parts(head, body.unwrap_or_else(|| whole("")));
+    send_over(link, connection, request).await.map_err(no_application)
+}
+
+async fn send_over(
+    mut link: Link,
+    connection: &Connection,
+    request: Request<Body>,
+) -> hyper::Result<Response<Incoming>> {
     let reply = link.sender.send_request(request);
     *connection.link.lock() = Some(link);
-    reply.await.map_err(no_application)
+    reply.await
 }
 
 /// A short reply is read whole, and needs a hold no longer. Any other is streamed under one.
@@ -154,7 +182,7 @@ async fn pass_reply(
         permit.confirm().await?;
         // The link ends with the reply, or an upload that nobody reads would keep the connection open.
         let link = connection.link.lock().take();
-        let body = start.followed_by(body, permit, &connection.cut).map_frame(move |frame| {
+        let body = start.followed_by(body, None, permit, &connection.cut).map_frame(move |frame| {
             let _owned = &link;
             frame
         });
@@ -165,7 +193,7 @@ async fn pass_reply(
     if let Some(link) = &mut *connection.link.lock() {
         link.idle_since = Instant::now();
     }
-    Ok(start.followed_by(body, permit, &connection.cut))
+    Ok(start.followed_by(body, None, permit, &connection.cut))
 }
 
 fn no_application(error: impl ToString) -> Rejection {

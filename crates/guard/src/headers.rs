@@ -1,10 +1,12 @@
 //! The headers that pass, so that the application reads a request as the guard has read it.
 
-use hyper::HeaderMap;
 use hyper::header::{
     CONNECTION, CONTENT_LENGTH, HOST, HeaderName, HeaderValue, TRANSFER_ENCODING, UPGRADE,
 };
 
+use hyper::{HeaderMap, Method, Uri};
+
+use crate::path::Target;
 use crate::rejection::Rejection;
 
 /// These concern one connection, as do those that `Connection` names. No trailers pass.
@@ -20,7 +22,11 @@ const OF_ONE_HOP: [&str; 8] = [
 ];
 
 /// Some frameworks take these for the path.
-const OTHER_PATHS: [&str; 2] = ["x-original-url", "x-rewrite-url"];
+const OTHER_PATHS: [&str; 3] = ["path-info", "x-original-url", "x-rewrite-url"];
+
+/// Stores of objects read the path in these, which need not begin with a slash.
+const SOURCES: [&str; 4] =
+    ["x-amz-copy-source", "x-copy-from", "x-goog-copy-source", "x-ms-copy-source"];
 
 /// And these for the method.
 const OTHER_METHODS: [&str; 3] = ["x-http-method-override", "x-http-method", "x-method-override"];
@@ -63,6 +69,35 @@ pub(crate) fn remove_the_misleading(headers: &mut HeaderMap, subject_header: &He
 
 pub(crate) fn overrides_the_method(headers: &HeaderMap) -> bool {
     headers.keys().any(|it| is_among(it, &OTHER_METHODS))
+}
+
+/// A second path that the application would act on, and the method that does as much to it.
+pub(crate) fn second_path(
+    method: &Method,
+    headers: &HeaderMap,
+) -> Result<Option<(Method, Target)>, Rejection> {
+    let is_transfer = matches!(method.as_str(), "COPY" | "MOVE");
+    let mut named = headers.iter().filter_map(|(name, value)| {
+        // Outside WebDAV, a destination may be any word.
+        let is_written = name == "destination" && (is_transfer || value.as_bytes().contains(&b'/'));
+        let method = if is_written { Method::PUT } else { Method::GET };
+        (is_written || is_among(name, &SOURCES)).then_some((method, value))
+    });
+    let Some((method, value)) = named.next() else { return Ok(None) };
+    let path = path_in(value, method == Method::GET).filter(|_| named.next().is_none());
+    let why = "one header may name a source or a destination, as a plain path or URL";
+    Ok(Some((method, Target::of(&path.ok_or(Rejection::Ambiguous(why))?)?)))
+}
+
+/// Servers differ on whether a destination's `?` or `#` is part of its name. A source may name a version.
+fn path_in(value: &HeaderValue, is_source: bool) -> Option<Uri> {
+    let text = value.to_str().ok().filter(|it| !it.contains('#'))?;
+    let is_whole = text.starts_with('/') || text.contains("://");
+    let uri: Uri =
+        if is_source && !is_whole { format!("/{text}").parse() } else { text.parse() }.ok()?;
+    let is_version =
+        |query: &str| is_source && query.starts_with("versionId=") && !query.contains('/');
+    uri.query().is_none_or(is_version).then(|| uri.path().parse().ok())?
 }
 
 pub(crate) fn subject<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Result<&'a str, Rejection> {

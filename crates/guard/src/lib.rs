@@ -20,6 +20,7 @@ mod records;
 mod rejection;
 mod routes;
 mod side;
+mod smuggling;
 mod upstream;
 
 use std::path::PathBuf;

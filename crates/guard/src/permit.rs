@@ -38,6 +38,13 @@ impl Claim {
     }
 }
 
+/// All that a request needs.
+pub(crate) struct Claims {
+    pub(crate) own: Claim,
+    /// That of a path which one of its headers names.
+    pub(crate) other: Option<Claim>,
+}
+
 /// The guard's handles on its server's cache and agent.
 pub(crate) struct Judge {
     pub(crate) cache: Arc<Cache>,
@@ -67,13 +74,24 @@ impl Judge {
     async fn admit(
         &self,
         asked: &Asked,
-        claim: Result<Claim, Rejection>,
-    ) -> Result<Claim, Rejection> {
-        let claim = claim.inspect_err(|&rejection| self.records.lack_claim(asked, rejection))?;
-        let outcome = self.check(&claim).await;
+        claims: Result<Claims, Rejection>,
+    ) -> Result<Claims, Rejection> {
+        let claims = claims.inspect_err(|&rejection| self.records.lack_claim(asked, rejection))?;
+        let (claim, outcome) = self.check_all(&claims).await;
         let verdict = verdict(outcome);
-        self.records.check(asked, &claim, outcome, verdict);
-        verdict.map(|()| claim)
+        self.records.check(asked, claim, outcome, verdict);
+        verdict.map(|()| claims)
+    }
+
+    /// The claim that decides, and its outcome.
+    async fn check_all<'a>(&self, claims: &'a Claims) -> (&'a Claim, Result<Decision, CheckError>) {
+        if let Some(other) = &claims.other {
+            let outcome = self.check(other).await;
+            if !outcome.is_ok_and(|it| it.allowed) {
+                return (other, outcome);
+            }
+        }
+        (&claims.own, self.check(&claims.own).await)
     }
 
     /// It reflects every write that had returned before this call.
@@ -100,10 +118,10 @@ impl Judge {
     }
 }
 
-/// A claim that was allowed when its request had been read. A guard in shadow has none, and passes all.
+/// Claims that were allowed when their request had been read. A guard in shadow has none, and passes all.
 pub(crate) struct Permit {
     judge: Arc<Judge>,
-    claim: Option<Claim>,
+    claims: Option<Claims>,
     ended: OnceLock<Rejection>,
 }
 
@@ -111,23 +129,23 @@ impl Permit {
     pub(crate) async fn obtain(
         judge: &Arc<Judge>,
         asked: Asked,
-        claim: Result<Claim, Rejection>,
+        claims: Result<Claims, Rejection>,
     ) -> Result<Arc<Self>, Rejection> {
-        let claim = if judge.records.is_shadow {
+        let claims = if judge.records.is_shadow {
             let own = Arc::clone(judge);
-            judge.shadows.spawn(async move { own.admit(&asked, claim).await });
+            judge.shadows.spawn(async move { own.admit(&asked, claims).await });
             None
         } else {
-            Some(judge.admit(&asked, claim).await?)
+            Some(judge.admit(&asked, claims).await?)
         };
-        Ok(Arc::new(Self { judge: Arc::clone(judge), claim, ended: OnceLock::new() }))
+        Ok(Arc::new(Self { judge: Arc::clone(judge), claims, ended: OnceLock::new() }))
     }
 
     /// Whether all that has been read so far may be passed on. The request's proof is older than that, and
     /// would let through what the application has sent after a pause and a revocation.
     pub(crate) async fn confirm(&self) -> Result<(), Rejection> {
-        let Some(claim) = &self.claim else { return Ok(()) };
-        verdict(self.judge.check(claim).await).inspect_err(|&why| self.end(why))
+        let Some(claims) = &self.claims else { return Ok(()) };
+        verdict(self.judge.check_all(claims).await.1).inspect_err(|&why| self.end(why))
     }
 
     /// Notes why the exchange is cut short. The first reason counts.
@@ -145,7 +163,7 @@ impl Permit {
         on_revoked: impl FnOnce(Rejection) + Send + 'static,
         keep: impl FnOnce(Hold) + Send + 'static,
     ) -> Result<(), Rejection> {
-        let Some(claim) = self.claim.clone() else { return Ok(()) };
+        let Some(claim) = self.claims.as_ref().map(|it| it.own.clone()) else { return Ok(()) };
         let turn = Arc::clone(&self.judge.taking).acquire_owned().await;
         let judge = Arc::clone(&self.judge);
         let taken = spawn_blocking(move || {
@@ -161,8 +179,8 @@ impl Permit {
 /// Here, so that the one thread which hears all revocations does no more for each than to cut it.
 impl Drop for Permit {
     fn drop(&mut self) {
-        if let (Some(claim), Some(&why)) = (&self.claim, self.ended.get()) {
-            self.judge.records.cut(claim, why);
+        if let (Some(claims), Some(&why)) = (&self.claims, self.ended.get()) {
+            self.judge.records.cut(&claims.own, why);
         }
     }
 }
@@ -171,8 +189,9 @@ fn verdict(outcome: Result<Decision, CheckError>) -> Result<(), Rejection> {
     match outcome.map(|it| it.allowed) {
         Ok(true) => Ok(()),
         // Nothing can have been granted under a name that is malformed.
-        Ok(false)
-        | Err(CheckError::BadName(_) | CheckError::Unanswerable(Unanswerable::Malformed(_))) => {
+        Ok(false) | Err(CheckError::BadName(_)) => Err(Rejection::Denied),
+        Err(CheckError::Unanswerable(why @ Unanswerable::Malformed(_))) => {
+            tracing::warn!(%why, "a check is denied: see its route's `subject_prefix` and `resource`");
             Err(Rejection::Denied)
         }
         Err(CheckError::NotCurrent(why)) => {

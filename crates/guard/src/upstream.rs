@@ -20,7 +20,7 @@ use crate::side::Side;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Less than applications keep an idle connection, so that no request crosses their closing it.
+/// Less than applications keep an idle connection, so that few requests cross their closing it.
 const REUSED_WITHIN: Duration = Duration::from_secs(1);
 
 /// Where the application listens: `http://HOST:PORT` on loopback, or `unix:PATH`.

@@ -109,13 +109,23 @@ impl Segment {
             Ok(Self::Rest(name.into()))
         } else if let Some(name) = name("{") {
             Ok(Self::One(name.into()))
-        } else if text.contains(['{', '}', '*', '?', '#']) || text.starts_with(':') {
-            Err(format!("{text:?} must be plain text, or a whole `{{name}}` or `{{*name}}`"))
+        } else if !is_plain(text) {
+            Err(format!(
+                "{text:?} must be plain text, or a whole `{{name}}` or `{{*name}}`; \
+                 percent-encode a sign that is meant as text, as in `%24` for `$`"
+            ))
         } else {
             let encoded = percent_encoding::utf8_percent_encode(text, percent_encoding::CONTROLS);
             decode(&encoded.to_string()).map(Self::Literal).map_err(|why| why.to_string())
         }
     }
+}
+
+/// Whether no framework takes it for a placeholder. As text, such a segment would match no request, and
+/// leave its pages to a wider route.
+fn is_plain(text: &str) -> bool {
+    let is_text = |it: char| !it.is_ascii_punctuation() || "-._~%!&'+,=@".contains(it);
+    text.chars().all(is_text) && !text.starts_with('@') && !text.contains("...")
 }
 
 impl Template {

@@ -54,6 +54,19 @@ fn the_narrowest_route_decides_however_its_path_is_spelt() {
 }
 
 #[test]
+fn another_frameworks_placeholder_is_a_mistake_unless_it_is_encoded() {
+    let others = r"<int:w> <w> :w w.:ext [w] [...w] (w) (?P<w>\d+) \d+ $w ${w} @w ^w w|v ...w %s";
+    for placeholder in others.split(' ') {
+        let file = FILE.replace("\"/wards/{id}/médecins\"", &format!("'/{placeholder}/{{id}}'"));
+        let error = file.parse::<Routes>().unwrap_err().to_string();
+        assert!(error.starts_with("line 15: "), "{placeholder}: {error}");
+    }
+    let routes: Routes = FILE.replace("médecins", "%24all").parse().unwrap();
+    let path = ["wards", "4", "$all"].map(String::from);
+    assert_eq!(routes.claim("ana", &Method::GET, &path).unwrap().action, "head");
+}
+
+#[test]
 fn a_mistake_is_named_with_its_line() {
     for (right, wrong, expected) in [
         ("X-User", "X User", "line 1: \"X User\" is not the name"),

@@ -4,6 +4,7 @@ mod application;
 mod door;
 mod operations;
 mod outside;
+mod requests;
 
 use std::fs;
 use std::net::SocketAddr;
