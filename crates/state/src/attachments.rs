@@ -22,6 +22,7 @@ impl KeyFile for AttachedKeys {
 }
 
 fn key_file(attachment: Attachment) -> Arc<dyn KeyFile> {
+    attachment.mark_irreplaceable();
     Arc::new(AttachedKeys(attachment))
 }
 

@@ -16,6 +16,7 @@ use raft_log::codeq::{Decode, Encode};
 use raft_log::{ChunkId, RaftLog, RaftLogAction, RaftLogRecord, RaftWalTypes};
 
 use super::record::Record;
+use super::rewrite::Written;
 use super::wal::{Schema, Stored};
 use super::{Contents, damaged};
 use crate::history::HistoryId;
@@ -170,6 +171,18 @@ impl Appender {
             fs::remove_file(self.config.chunk_path(file))?;
         }
         if self.full_files.len() < before { self.config.sync_dir() } else { Ok(()) }
+    }
+
+    /// Opens the files as a start would find them, just after a sync.
+    pub(super) fn reopen(&self) -> io::Result<Written> {
+        let begins = self.full_files.iter().map(|(file, _)| file.0).chain([self.file_begins]);
+        let ends = begins.clone().skip(1).chain([self.written]);
+        let files = begins.zip(ends).map(|(begins, ends)| {
+            let file = File::open(self.config.chunk_path(ChunkId(begins)))?;
+            require(file.metadata()?.len() == ends - begins, "a file has the wrong length")?;
+            Ok((file, ends - begins))
+        });
+        files.collect::<io::Result<_>>().map(Written)
     }
 
     fn note_term(&mut self, id: LogId) {

@@ -4,13 +4,17 @@
 //! A snapshot lists its attachments, each with a checksum, and is whole only with all of them. In a
 //! log they are files beside it, which are durable before it is and are removed once no snapshot
 //! lists them. They travel with it to another node, and a backup holds them at its end.
+//!
+//! A lone node copies those that are not in its memory to *spares*, which are files without names. It then
+//! reads only the spare, and the next start only the named file, so damage to either loses nothing (D13).
 
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use inforce_files::AtomicFile;
 use parking_lot::Mutex;
@@ -53,6 +57,8 @@ struct Open {
     start: u64,
     /// Set until a snapshot that lists a new attachment is published.
     draft: Mutex<Option<AtomicFile>>,
+    is_irreplaceable: AtomicBool,
+    spare: OnceLock<File>,
 }
 
 impl Attachment {
@@ -80,17 +86,31 @@ impl Attachment {
         if offset.saturating_add(buffer.len() as u64) > self.length() {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        self.0.file.read_exact_at(buffer, self.0.start + offset)
+        let Span { file, range } = self.span();
+        file.read_exact_at(buffer, range.start + offset)
+    }
+
+    /// Says that the machine could not write it anew from memory.
+    pub fn mark_irreplaceable(&self) {
+        self.0.is_irreplaceable.store(true, Ordering::SeqCst);
+    }
+
+    pub(super) fn keep_spare_in(&self, dir: &Path) -> io::Result<()> {
+        if !self.0.is_irreplaceable.load(Ordering::SeqCst) || self.0.spare.get().is_some() {
+            return Ok(());
+        }
+        let mut spare = tempfile::tempfile_in(dir)?;
+        io::copy(&mut io::BufReader::with_capacity(BUFFER_BYTES, self.span()), &mut spare)?;
+        self.match_with(Span { file: &spare, range: 0..self.length() })?;
+        _ = self.0.spare.set(spare);
+        Ok(())
     }
 
     fn of_draft(listing: Listing, written: BlobWriter) -> io::Result<Self> {
         let (file, draft) = written.finish()?;
-        Ok(Self(Arc::new(Open {
-            listing,
-            file: file.into(),
-            start: 0,
-            draft: Mutex::new(Some(draft)),
-        })))
+        let attachment = Self::within(listing, file.into(), 0);
+        *attachment.0.draft.lock() = Some(draft);
+        Ok(attachment)
     }
 
     pub(super) fn open(listing: Listing, dir: &Path) -> io::Result<Self> {
@@ -98,7 +118,14 @@ impl Attachment {
     }
 
     pub(super) fn within(listing: Listing, file: Arc<File>, start: u64) -> Self {
-        Self(Arc::new(Open { listing, file, start, draft: Mutex::default() }))
+        Self(Arc::new(Open {
+            listing,
+            file,
+            start,
+            draft: Mutex::default(),
+            is_irreplaceable: AtomicBool::default(),
+            spare: OnceLock::new(),
+        }))
     }
 
     pub(crate) fn listing(&self) -> Listing {
@@ -106,11 +133,18 @@ impl Attachment {
     }
 
     pub(super) fn span(&self) -> Span<'_> {
-        Span { file: &self.0.file, range: self.0.start..self.0.start + self.length() }
+        match self.0.spare.get() {
+            Some(file) => Span { file, range: 0..self.length() },
+            None => Span { file: &self.0.file, range: self.0.start..self.0.start + self.length() },
+        }
     }
 
     pub(super) fn verify(&self) -> io::Result<()> {
-        let matches = self.span().checksum()? == self.0.listing.checksum;
+        self.match_with(self.span())
+    }
+
+    fn match_with(&self, bytes: Span<'_>) -> io::Result<()> {
+        let matches = bytes.checksum()? == self.0.listing.checksum;
         matches.then_some(()).ok_or_else(|| damaged("a snapshot's attachment fails its checksum"))
     }
 

@@ -3,6 +3,7 @@
 //! ```text
 //! log-7/format, wal/, snapshot     the log: the highest number counts
 //! log-7/attachment-5be0…           files that the snapshot lists
+//! log-7/wal.draft/, wal.next/      the successor of a wal/ that has gone bad (D13)
 //! log-7/torn                       a torn last record, until the next repair has ended (D9)
 //! copy/                            its successor, until that is complete and renamed to log-8
 //! applying, skipped-81234          where the last run was, and an entry that was left out (S1)
@@ -145,6 +146,18 @@ pub(super) fn with_checksum(format: &str) -> String {
     format!("{format}\n{:016x}\n", xxh3_64(format.as_bytes()))
 }
 
+/// Writes the format file of an open log anew, unless it is sound.
+pub(super) fn mend_format(log: &Path) -> io::Result<()> {
+    if read_format(log).is_ok() {
+        return Ok(());
+    }
+    tracing::error!("this node's format file is damaged: writing it anew");
+    // A data directory that is gone may be a volume that will come back.
+    fs::metadata(log.with_file_name(""))?;
+    create_dir(log)?;
+    inforce_files::write(&log.join(FORMAT_FILE), with_checksum(FORMAT))
+}
+
 fn upgrade_format(log: &Path) -> io::Result<()> {
     match read_format(log)? {
         FORMAT => Ok(()),
@@ -166,7 +179,7 @@ pub(super) fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), InvalidData | InvalidInput | NotFound | Other | UnexpectedEof)
 }
 
-fn remove(dir: &Path) -> io::Result<()> {
+pub(super) fn remove(dir: &Path) -> io::Result<()> {
     match fs::remove_dir_all(dir) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         outcome => outcome,

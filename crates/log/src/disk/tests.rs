@@ -1,6 +1,7 @@
 //! A disk must reopen as it was written; after damage, as a prefix of that or empty, never else.
 
 mod attachments;
+mod mending;
 
 use std::fs;
 use std::io::Read;

@@ -1,15 +1,14 @@
-//! Notices a snapshot that has gone bad on disk, while the state in memory can still replace it.
+//! Notices files that have gone bad on disk, while what is in memory can still replace them.
 //!
 //! A snapshot builds on the files of the last, so damage to them would last until a start found it. The
 //! thread that writes a snapshot therefore verifies the last one first, and after damage the next is
 //! written from memory. It does not call the snapshot lost, as a backup or a transfer does: that stops
 //! the node if the bad file is one that memory cannot replace, and which may yet be dropped in time.
 //!
-//! A lone node has no peer to copy from. So it also reads its snapshot off the device while it takes no
-//! new one, and once more before it stops. Other nodes spare their disks that.
+//! A lone node has no peer to copy from. So it reads off the device all that its next start would, again
+//! and again and once more before it stops, and mends whatever is bad (D13). Other nodes spare their disks that.
 
 use std::convert::Infallible;
-use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
@@ -17,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use super::backlog::Backlog;
-use crate::disk::{Disk, off_thread};
+use crate::disk::{Disk, Snapshot, off_thread};
 
 /// A verification is followed by a rest this many times as long, so it takes 1% of a core at most.
 const REST_PER_WORK: u32 = 100;
@@ -25,7 +24,7 @@ const REST_PER_WORK: u32 = 100;
 /// A lone node rests at least this long.
 const LEAST_REST: Duration = Duration::from_secs(10);
 
-/// A stop waits so long for a disk that may hang, and for as long as a slow one takes for the snapshot.
+/// A stop waits so long for a disk that may hang, and for as long as a slow one takes for the files.
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 const SLOWEST_BYTES_A_SECOND: u64 = 10 << 20;
 
@@ -48,10 +47,6 @@ impl Scrub {
         }
         let verified = disk.snapshot().and_then(|it| it.map_or(Ok(()), |it| it.verify()));
         *self.rests_until.lock() = Some(Instant::now() + began.elapsed() * REST_PER_WORK);
-        self.note(verified)
-    }
-
-    fn note(&self, verified: io::Result<()>) -> bool {
         let Err(error) = verified else { return false };
         tracing::error!(%error, "this node's snapshot is unusable: taking a new one");
         self.is_damaged.store(true, Ordering::SeqCst);
@@ -69,8 +64,14 @@ impl Scrub {
         loop {
             sleep(rest).await;
             let began = Instant::now();
-            if is_alone() && self.note(verify_on_device(disk).await) {
-                backlog.ask_for_snapshot();
+            if is_alone() {
+                // If that fails, the node is stopping.
+                _ = disk.mend_log().await;
+                mend_snapshot(disk).await;
+                // One from when the node had peers has no spares.
+                if !disk.contents().snapshot().is_alone() {
+                    backlog.ask_for_snapshot();
+                }
             }
             rest = LEAST_REST.max(began.elapsed() * REST_PER_WORK);
         }
@@ -82,22 +83,27 @@ impl Scrub {
     }
 }
 
-async fn verify_on_device(disk: &Disk) -> io::Result<()> {
+/// Has a bad one replaced.
+async fn mend_snapshot(disk: &Disk) {
     let disk = disk.clone();
-    off_thread(move || {
-        let Some(snapshot) = disk.snapshot()? else { return Ok(()) };
+    let verify = |snapshot: Snapshot| {
         snapshot.uncache();
         snapshot.verify()
+    };
+    off_thread(move || {
+        if let Err(error) = disk.snapshot().and_then(|it| it.map_or(Ok(()), verify)) {
+            disk.lose_snapshot(&error);
+        }
     })
-    .await
+    .await;
 }
 
-/// Returns once the disk has a snapshot that was sound just now, or it has taken too long.
+/// Returns once the disk has files that were sound just now, or it has taken too long.
 pub(crate) async fn before_stopping(disk: &Disk) {
-    let slowly = Duration::from_secs(disk.snapshot_size() / SLOWEST_BYTES_A_SECOND);
-    if let Ok(Err(error)) = timeout(LEAST_PATIENCE + slowly, verify_on_device(disk)).await {
-        disk.lose_snapshot(&error);
-    }
+    let logged = disk.contents().weight_from(0) as u64;
+    let slowly = Duration::from_secs((disk.snapshot_size() + logged) / SLOWEST_BYTES_A_SECOND);
+    _ = timeout(LEAST_PATIENCE + slowly, disk.mend_log()).await;
+    _ = timeout(LEAST_PATIENCE + slowly, mend_snapshot(disk)).await;
     let cured = async {
         while disk.is_snapshot_lost() {
             sleep(CURE_POLL).await;

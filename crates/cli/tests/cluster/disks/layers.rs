@@ -184,7 +184,7 @@ async fn idle_node_with_a_bad_base() -> (Cluster, Acknowledged) {
     (cluster, acknowledged)
 }
 
-async fn starts_from_its_own_disk(cluster: &Cluster, mut acknowledged: Acknowledged) {
+async fn starts_from_its_own_disk(cluster: &Cluster, acknowledged: &mut Acknowledged) {
     let node = &cluster.nodes()[0];
     node.start().unwrap();
     eventually("it takes a write", async || {
@@ -200,17 +200,67 @@ async fn starts_from_its_own_disk(cluster: &Cluster, mut acknowledged: Acknowled
 
 #[tokio::test]
 async fn a_lone_node_replaces_a_bad_base_before_it_stops() {
-    let (cluster, acknowledged) = idle_node_with_a_bad_base().await;
+    let (cluster, mut acknowledged) = idle_node_with_a_bad_base().await;
     cluster.nodes()[0].stop().await;
-    starts_from_its_own_disk(&cluster, acknowledged).await;
+    starts_from_its_own_disk(&cluster, &mut acknowledged).await;
 }
 
 #[tokio::test]
 async fn a_lone_node_that_is_idle_replaces_a_bad_base_and_can_then_be_killed() {
-    let (cluster, acknowledged) = idle_node_with_a_bad_base().await;
+    let (cluster, mut acknowledged) = idle_node_with_a_bad_base().await;
     let node = &cluster.nodes()[0];
     let base = attachments(node).pop().unwrap();
     eventually("it is replaced", async || !base.exists()).await;
     node.kill();
-    starts_from_its_own_disk(&cluster, acknowledged).await;
+    starts_from_its_own_disk(&cluster, &mut acknowledged).await;
+}
+
+/// Spoils each file of a lone node whose name has `part`, in one way after another, and restarts it.
+async fn loses_nothing_to_bad(part: &str) {
+    let cluster = Cluster::start_with(|config| config.nodes = 1).await;
+    let node = &cluster.nodes()[0];
+    let mut acknowledged = Acknowledged::default();
+    let first = WriteRequest::new(vec![reader("ana").grant()]);
+    let send_first = async || cluster.client.write_once(0, &first).await.is_ok();
+    eventually("it is taken", send_first).await;
+    cluster.write([reader("ana").revoke()]).await;
+    acknowledged.revoked.insert("ana".into());
+    for round in 0..3 {
+        acknowledged.write_many(&cluster, 2).await;
+        cluster.inforce(&format!("backup {round}")).run().await.succeeded();
+        let mut spoilt = files(&node.data);
+        spoilt.retain(|it| it.to_string_lossy().contains("/log-"));
+        spoilt.retain(|it| it.file_name().unwrap().to_string_lossy().contains(part));
+        assert!(!spoilt.is_empty());
+        for path in spoilt {
+            let file = File::options().read(true).write(true).open(&path).unwrap();
+            match round {
+                0 => flip_a_bit(&file),
+                1 => file.set_len(1).unwrap(),
+                _ => fs::remove_file(path).unwrap(),
+            }
+        }
+        // A retry must still be known for one.
+        eventually("the retry is answered", send_first).await;
+        acknowledged.write_many(&cluster, 1).await;
+        node.stop().await;
+        starts_from_its_own_disk(&cluster, &mut acknowledged).await;
+    }
+    eventually("the retry is answered", send_first).await;
+    acknowledged.check(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_lone_node_loses_nothing_to_bad_files_of_keys() {
+    loses_nothing_to_bad("attachment-").await;
+}
+
+#[tokio::test]
+async fn a_lone_node_loses_nothing_to_a_bad_log() {
+    loses_nothing_to_bad(".wal").await;
+}
+
+#[tokio::test]
+async fn a_lone_node_loses_nothing_to_a_bad_format_file() {
+    loses_nothing_to_bad("format").await;
 }
