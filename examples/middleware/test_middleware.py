@@ -60,8 +60,8 @@ def test_a_panic_reaches_c99_as_a_status():
 def test_each_guard_of_nodejs_asks_its_own_cache(cluster):
     program = f"""
         const {{ requires }} = await import("{SERVERS["nodejs"][1].as_uri()}");
-        const cache = (answer) => ({{ forRequest: () => ({{ checkWaiting: async () => answer }}) }});
-        const [site, store] = [true, false].map((it) => requires(cache(it), "read", () => "ward/4"));
+        const cache = (it) => ({{ forRequest: () => ({{ checkWaiting: async () => it }}) }});
+        const [site, store] = [true, false].map((it) => requires(cache(it), "read", () => "a"));
         const request = {{ headers: {{}} }};
         const response = {{ writeHead: (status) => process.exit(status === 403 ? 0 : 1) }};
         await site(request, response, () => store(request, response, () => process.exit(1)));

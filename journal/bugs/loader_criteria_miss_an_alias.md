@@ -19,4 +19,6 @@ The SDK now wraps the four methods with which SQLAlchemy compiles a whole statem
 | `@compiles(Select)`. | An application's own handler replaces ours in silence, and the dispatcher changes how result columns are mapped. |
 | Setting `include_aliases` for the user. | It would also filter an alias that a `via` column reads, and hide rows. |
 
+Release 0.5 replaced these checks with [one rule](../filters-in-options.md).
+
 **Test.** `test_sqlalchemys_loader_criteria_filter_each_side_of_a_self_join_or_raise` and `test_sqlalchemys_loader_criteria_that_it_would_leave_out_raise` in `sdks/conformance/test_python_sql.py`.

@@ -248,3 +248,21 @@ def test_another_users_filter_does_not_stand_in_for_the_criteria(cache, engine):
         assert [*ana.ids(sa.select(ALIAS.id).where(ana.filter(ALIAS)))] == MAY_READ["ana"]
         with pytest.raises(inforce.BadArgument, match="another filter"):
             ana.ids(sa.select(ALIAS.id).where(ana.filter(ALIAS, "bo")))
+
+
+@pytest.mark.xfail(strict=True, reason="the lambda is never called again, so nothing of ours runs")
+@pytest.mark.parametrize("engine", [500], indirect=True)
+def test_a_lambda_that_first_returns_no_filter_is_not_kept_for_the_next_user(cache, engine):
+    def charts(me):
+        CURRENT[:] = [me]
+        criteria = orm.with_loader_criteria(Chart, lambda cls: unless_root(cls))
+        return [*me.session.scalars(IDS.options(criteria))]
+
+    with orm.Session(engine) as session:
+        assert charts(User(cache, "root", session)) == CHARTS
+        with pytest.raises(inforce.BadArgument):
+            charts(User(cache, "ana", session))
+
+
+def unless_root(chart):
+    return sa.true() if current().name == "root" else readable(chart)

@@ -1,0 +1,26 @@
+# A body that the application leaves unread
+
+## The problem
+
+The guard ends a link after a request with a body, and says `Connection: close`. An application that ignores this, and reads no body, parses the body as its next request. That ran as a `DELETE` in another ward under another's name, 5 times of 5.
+
+## The options
+
+Only the last was built. The others failed on paper.
+
+| option | why not |
+| --- | --- |
+| Refuse a `GET` with a body. | A `POST` that the application turns down is left unread too. |
+| Close the link once the reply has come. | The guard does. The body is in the application's buffer by then. |
+| Send the body only once the application reads. | Nothing shows that. Servers answer `Expect: 100-continue` before the handler runs. |
+| Send every body in chunks, which no server takes for a request. | Many WSGI servers then hand over an empty body, with no error. |
+| Refuse a request line anywhere in a body. | It would cut uploads of captures, transcripts and batches for every application, to protect the few that are doubly careless. |
+| **Refuse a body that begins like a request, or has a head that names a subject.** | Chosen. |
+
+An application that reads nothing starts at the body's first byte, so the first rule covers it. We assume that it closes at a line that is no request, as servers do. One that reads a part can be made to start anywhere. The second rule keeps the sender from acting under any name there.
+
+The search keeps a few bytes of state, so it does not matter where a body's pieces end. A short body gets a 400. A long one has begun to pass, so both sides are reset before the piece that completes the match.
+
+## What stays open
+
+A request with no subject, in the middle of a body, passes. It runs only in an application that reads part of a body, ignores `Connection: close`, and acts for nobody. `known_issue_a_request_with_no_subject_in_the_middle_of_a_half_read_body_passes` shows it.
