@@ -11,7 +11,7 @@ proptest! {
         let disk = open(dir.path());
         let mut files = files(dir.path());
         files.retain(|it| !it.ends_with("snapshot"));
-        inflict(damage, which.get(&files));
+        inflict(damage, &files[which.index(files.len())]);
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         runtime.block_on(disk.mend_log()).unwrap();
         all.push(entry(1, 10));
