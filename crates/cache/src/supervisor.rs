@@ -159,14 +159,10 @@ impl Supervisor {
             lapses.wait_until(predecessor.lapse() + RESTART_WAIT);
         }
         let _watch = self.publish(&state, &end)?;
-        let lapse = handover.predecessor.take().map(|it| it.lapse());
+        handover.predecessor = None;
         let Self { config, progress, holds, .. } = self;
-        Driver::new(
-            Surroundings { config, progress, holds, checkpoints, handover, lapses },
-            state,
-            lapse,
-        )?
-        .run(&end)
+        let around = Surroundings { config, progress, holds, checkpoints, handover, lapses };
+        Driver::new(around, state)?.run(&end)
     }
 
     /// Frees the last region, and leaves time for somebody to remove data or to add memory.

@@ -51,7 +51,8 @@ struct Open<Name> {
 }
 
 impl<Name: Copy + Ord> RollCall<Name> {
-    /// For one that starts, and so has been away.
+    /// For one that starts, and so has been away. That its predecessor had a lease a moment ago shows
+    /// nothing: the clock may have stopped since, and the predecessor may have listed other addresses.
     pub(crate) fn new(now: Moment) -> Self {
         let mut call = Self {
             listed: BTreeMap::new(),
@@ -62,12 +63,6 @@ impl<Name: Copy + Ord> RollCall<Name> {
         };
         call.begin(now);
         call
-    }
-
-    /// It takes over from one that had a lease until `lapse`, and has been away only since then.
-    pub(crate) fn succeed(&mut self, lapse: Moment) {
-        self.lost = self.ticked_at.since(lapse);
-        self.open.take_if(|_| self.lost < ABSENCE);
     }
 
     pub(crate) fn list(&mut self, listed: impl IntoIterator<Item = (Name, Listed)>) {

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::backups::{CONFIRMED, restore};
 use crate::foundings::reports;
 use crate::harness::Answer::{Allow, Deny, Refused};
-use crate::harness::{Cluster, eventually, reader};
+use crate::harness::{Cluster, Worker, eventually, reader};
 
 /// One node, one spare, and a server that allows Ana, behind a relay if `sites` is 1.
 async fn with_a_backup(sites: usize) -> Cluster {
@@ -84,6 +84,59 @@ async fn so_does_a_server_that_starts_late_and_without_its_data() {
     server.wipe().unwrap();
     restore_and_revoke(&cluster).await;
     never_allows(&cluster, &[&server], |it| it.start().unwrap()).await;
+}
+
+/// The old node serves on, and the agent restarts at once. That is all that a machine sees which was
+/// paused, or starved, between one agent and the next.
+#[tokio::test]
+async fn so_does_an_agent_whose_predecessor_had_a_lease_a_moment_ago() {
+    let cluster = with_a_backup(0).await;
+    let [old, new] = cluster.nodes() else { unreachable!() };
+    let server = cluster.server(0);
+    let argv = server.argv();
+    server.kill();
+    server.edit_argv(|argv| argv.extend(["--route".into(), format!("{}=127.0.0.1:1", new.name)]));
+    new.edit_argv(|argv| argv.extend(["--route".into(), format!("{}=127.0.0.1:1", old.name)]));
+    restore_and_revoke(&cluster).await;
+    new.freeze();
+    old.start().and_then(|()| server.start()).unwrap();
+    let mut worker = cluster.worker(0);
+    assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
+
+    server.stop().await;
+    server.edit_argv(|it| *it = argv);
+    server.start().unwrap();
+    let thaw = tokio::task::spawn_blocking({
+        let new = new.clone();
+        move || {
+            std::thread::sleep(Duration::from_secs(1));
+            new.thaw();
+        }
+    });
+    let denies = eventually("it follows the new node", async || {
+        let answer = worker.check(&reader("ana")).await;
+        assert_ne!(answer, Allow, "it has skipped the roll call");
+        answer == Deny
+    });
+    tokio::join!(denies, thaw).1.unwrap();
+}
+
+#[tokio::test]
+async fn a_check_waits_for_a_restarted_agent_to_call_the_roll_of_a_silent_spare() {
+    let cluster = with_a_backup(0).await;
+    let spare = &cluster.nodes()[1];
+    spare.start().unwrap();
+    let address = spare.url.trim_start_matches(|it| it != '/').trim_matches('/');
+    eventually("it listens", async || std::net::TcpStream::connect(address).is_ok()).await;
+    spare.freeze();
+    let mut worker = Worker::with_grace(&cluster.server(0).cache);
+    eventually("a restart leaves the roll call its 3 s", async || {
+        assert_eq!(worker.check_waiting(&reader("ana")).await, Allow);
+        cluster.server(0).stop().await;
+        cluster.server(0).start().unwrap();
+        worker.check(&reader("ana")).await == Allow
+    })
+    .await;
 }
 
 /// The server reaches no node, so it depends on its relay to hear of the new one.

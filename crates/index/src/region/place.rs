@@ -46,7 +46,8 @@ impl Predecessor {
         self.is_of_this_boot.then_some(self.region.label.incarnation)
     }
 
-    /// Since when its checks wait, or zero if they do not.
+    /// Since when its checks count as waiting, or zero if they do not wait. It is moved forward while
+    /// they are to go on, so it is no evidence of when the region last had a lease.
     pub fn lapse(&self) -> Moment {
         let header = self.region.header().ok().filter(|_| self.is_of_this_boot);
         header.map_or(Moment::ZERO, |header| gate::lapse_by(header, boottime()))

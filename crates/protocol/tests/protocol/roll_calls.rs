@@ -142,17 +142,12 @@ fn an_address_that_stays_silent_costs_a_cache_that_was_away_a_bounded_wait_and_o
 }
 
 #[test]
-fn nobody_waits_for_a_spare_that_turns_the_dial_away_nor_after_a_quick_restart() {
-    for is_restart in [false, true] {
-        let mut world = World::new(3);
-        world.freeze_machine(2);
-        world.run(ms(1_000));
-        start_cache(&mut world, Settings::default(), Listed::Stranger);
-        world.tell_cache(0, |replica, now| match is_restart {
-            true => replica.succeed(now - ms(1_000)),
-            false => replica.turned_away(RelayId::Node(node(2)), now),
-        });
-        world.run(ms(20));
-        assert!(world.check(0).is_some());
-    }
+fn nobody_waits_for_a_spare_that_turns_the_dial_away() {
+    let mut world = World::new(3);
+    world.freeze_machine(2);
+    world.run(ms(1_000));
+    start_cache(&mut world, Settings::default(), Listed::Stranger);
+    world.tell_cache(0, |replica, now| replica.turned_away(RelayId::Node(node(2)), now));
+    world.run(ms(20));
+    assert!(world.check(0).is_some());
 }
