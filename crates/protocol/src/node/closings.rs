@@ -40,10 +40,18 @@ pub struct Closed {
 struct Word {
     origin: Origin,
     has_holders: bool,
-    sums: Bulletin<Blame, HoldCount>,
+    sums: Bulletin<Blame, Sum>,
     unheard: Steps,
     missing: Steps,
     unsure_upto: Position,
+}
+
+/// What has become of the holds that some entries took away.
+#[derive(Clone, Copy, Debug)]
+struct Sum {
+    count: HoldCount,
+    /// When the last of them began to close, or to be checked. A confirmation gives the others no more time.
+    began: Moment,
 }
 
 /// A count that changes at some positions.
@@ -79,7 +87,7 @@ struct Said {
 }
 
 impl Word {
-    fn sums_of(&self, position: Position) -> impl Iterator<Item = (Blame, &HoldCount)> {
+    fn sums_of(&self, position: Position) -> impl Iterator<Item = (Blame, &Sum)> {
         let onward = self.sums.range(Blame { upto: position, after: Position::ZERO }..);
         onward.filter(move |(blame, _)| blame.after < position)
     }
@@ -90,8 +98,8 @@ impl Word {
 
     /// Where several entries share the blame, each answers for what is open, and the last has closed it.
     fn at(&self, now: Moment, position: Position) -> Said {
-        let own = self.sums_of(position).map(|(blame, &count)| {
-            match now < self.sums.posted_at(&blame) + CLOSING_FOR {
+        let own = self.sums_of(position).map(|(_, &Sum { count, began })| {
+            match now < began + CLOSING_FOR {
                 true => count,
                 false => HoldCount { closing: 0, checking: 0, unconfirmed: count.open(), ..count },
             }
@@ -99,7 +107,7 @@ impl Word {
         let last = self.sums_of(position).filter(|(blame, _)| blame.upto == position);
         Said {
             count: own.sum(),
-            has_closed: last.map(|(_, &count)| count).sum::<HoldCount>().closed,
+            has_closed: last.map(|(_, sum)| sum.count).sum::<HoldCount>().closed,
             unheard: self.unheard.at(position),
             missing: self.missing.at(position),
             is_unsure: false,
@@ -122,7 +130,13 @@ impl Closings {
         word.origin = news.origin;
         word.has_holders = news.has_holders;
         word.unsure_upto = news.unsure_upto;
-        news.sums.iter().for_each(|&(blame, count)| word.sums.post(now, blame, count));
+        for &(blame, count) in &news.sums {
+            let is_same = |it: &&Sum| {
+                it.count.total() == count.total() && it.count.checking == count.checking
+            };
+            let began = word.sums.get(&blame).filter(is_same).map_or(now, |it| it.began);
+            word.sums.post(now, blame, Sum { count, began });
+        }
         word.sums.forget(now, SUMS_KEPT_FOR, MOST_SUMS);
         word.unheard.extend(&news.unheard);
         word.missing.extend(&news.missing);
@@ -139,7 +153,7 @@ impl Closings {
             origin: word.origin,
             has_holders: word.has_holders,
             unsure_upto: word.unsure_upto,
-            sums: word.sums.since(0).map(|(blame, &count)| (blame, count)).collect(),
+            sums: word.sums.since(0).map(|(blame, sum)| (blame, sum.count)).collect(),
             unheard: word.unheard.all(),
             missing: word.missing.all(),
             leftovers: self.leftovers.current(now).collect(),
@@ -155,7 +169,7 @@ impl Closings {
     pub fn pending_before(&self, now: Moment, write: Token) -> BTreeSet<Blame> {
         let words = self.words.values().filter(|word| word.origin == write.origin);
         let sums = words.flat_map(|word| word.sums.recent(now, CLOSING_FOR));
-        let open = sums.filter(|(blame, count)| blame.upto < write.position && count.is_pending());
+        let open = sums.filter(|(blame, it)| blame.upto < write.position && it.count.is_pending());
         open.map(|(blame, _)| blame).collect()
     }
 
@@ -239,6 +253,23 @@ mod tests {
         let it =
             closings.of(Moment::default() + later, write, &rosters, |_| write.position).unwrap();
         (it.closed, it.unconfirmed, it.is_closing)
+    }
+
+    #[test]
+    fn a_confirmation_gives_a_silent_servers_session_no_more_time_and_a_further_session_does() {
+        let name = "a".parse::<NodeName>().unwrap();
+        let blame = Blame { upto: Position(5), after: Position(4) };
+        let two = HoldCount { closing: 2, ..HoldCount::default() };
+        for (closing, still_closing) in [(1, 0), (2, 2)] {
+            let mut closings = Closings::default();
+            let later = HoldCount { closing, closed: 1, ..two };
+            for (ms, count) in [(0, two), (500, later)] {
+                let news = NodeHolds { sums: vec![(blame, count)], ..NodeHolds::default() };
+                closings.hear(Moment::ZERO + Duration::from_millis(ms), name, &news);
+            }
+            let said = closings.words[&name].at(Moment::ZERO + CLOSING_FOR, blame.upto);
+            assert_eq!(said.count.closing, still_closing);
+        }
     }
 
     #[test]
