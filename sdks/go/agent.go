@@ -21,6 +21,8 @@ const (
 	agentSilence = time.Second
 	// The agent itself gives up on a hold after 4 s.
 	agentTimeout = 5 * time.Second
+	// A confirmation that no agent has heard is sent again after this long.
+	confirmAgainAfter = 250 * time.Millisecond
 
 	idsAtOnce   = 1000
 	takenAtOnce = 32
@@ -227,14 +229,25 @@ func (a *agent) sendEnded() {
 			return
 		}
 		for ids := range slices.Chunk(ended, idsAtOnce) {
-			ctx, cancel := context.WithTimeout(context.Background(), agentTimeout)
-			// If this is lost, the receipt says "unconfirmed", which errs on the safe side.
-			if reply, err := a.send(ctx, http.MethodDelete, "/v1/holds/"+strings.Join(ids, ","), ""); err == nil {
-				reply.Body.Close()
+			// Their sessions count as open until an agent has heard, or this process has exited.
+			for !a.isHeard(ids) {
+				time.Sleep(confirmAgainAfter)
 			}
-			cancel()
 		}
 	}
+}
+
+// isHeard confirms these holds, and says whether that needs no further try.
+func (a *agent) isHeard(ids []string) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), agentTimeout)
+	defer cancel()
+	reply, err := a.send(ctx, http.MethodDelete, "/v1/holds/"+strings.Join(ids, ","), "")
+	if err == nil {
+		reply.Body.Close()
+		return true
+	}
+	var refusal *Error
+	return errors.As(err, &refusal) && refusal.Kind != ErrNotCurrent
 }
 
 func (a *agent) send(ctx context.Context, method, route, body string) (*http.Response, error) {

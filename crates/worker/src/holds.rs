@@ -157,7 +157,7 @@ impl Hold {
 
     /// Like dropping it, but waits until the agent has heard. For a process that is about to exit.
     pub fn close(mut self) -> Result<(), HoldError> {
-        self.stream.socket.delete(self.id.take().as_slice())
+        self.stream.socket.delete(self.id.as_slice()).inspect(|()| self.id = None)
     }
 }
 

@@ -20,6 +20,9 @@ const SILENCE_MS = 1_000;
 // The agent itself gives up on a hold after 4 s.
 const TIMEOUT_MS = 5_000;
 
+// A confirmation that no agent has heard is sent again after this long.
+const CONFIRM_AGAIN_MS = 250;
+
 const IDS_AT_ONCE = 1_000;
 const TAKEN_AT_ONCE = 32;
 
@@ -122,12 +125,20 @@ class Agent {
     if (this.#isConfirming) return;
     this.#isConfirming = true;
     await nextTurn();
+    await this.#sendEnded();
+  }
+
+  async #sendEnded() {
     while (this.#ended.length > 0) {
-      const route = `/v1/holds/${this.#ended.splice(0, IDS_AT_ONCE).join(",")}`;
+      const ids = this.#ended.splice(0, IDS_AT_ONCE);
       try {
-        await text(await this.#request("DELETE", route));
-      } catch {
-        // The receipt then says "unconfirmed", which errs on the safe side.
+        await text(await this.#request("DELETE", `/v1/holds/${ids.join(",")}`));
+      } catch (error) {
+        if (error instanceof InforceError && !(error instanceof NotCurrent)) continue;
+        // Their sessions count as open until an agent has heard, or this process has exited.
+        this.#ended.push(...ids);
+        setTimeout(() => this.#sendEnded(), CONFIRM_AGAIN_MS).unref();
+        return;
       }
     }
     this.#isConfirming = false;

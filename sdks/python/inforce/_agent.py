@@ -27,6 +27,9 @@ TIMEOUT = 5.0
 
 IDS_AT_ONCE = 1000
 
+# Seconds until a confirmation that no agent has heard is sent again.
+CONFIRM_AGAIN_AFTER = 0.25
+
 Events = Generator[dict[str, Any], None, None]
 
 # It is called after each silence, and says whether to wait on.
@@ -149,9 +152,25 @@ class _Link:
                 if not ids:
                     self._is_confirming = False
                     return
-            # If this is lost, the receipt says "unconfirmed", which errs on the safe side.
-            with suppress(OSError, InforceError):
+            try:
                 list(_request(self._path, f"DELETE /v1/holds/{','.join(ids)}"))
+            except (OSError, NotCurrent):
+                self._confirm_later(ids)
+                return
+            except InforceError:
+                pass
+
+    def _confirm_later(self, ids: list[str]) -> None:
+        """Their sessions count as open until an agent has heard, or this process has exited."""
+        timer = threading.Timer(CONFIRM_AGAIN_AFTER, self._send_ended)
+        timer.name = "inforce-confirm"
+        timer.daemon = True
+        with self._lock:
+            self._ended += ids
+            try:
+                timer.start()
+            except RuntimeError:
+                self._is_confirming = False
 
 
 def _request(path: str, route: str, body: bytes = b"", on_silence: Patience = None) -> Events:

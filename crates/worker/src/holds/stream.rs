@@ -5,9 +5,10 @@ use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::{io, iter, process, thread};
+use std::time::Duration;
+use std::{io, process, thread};
 
 use inforce_protocol::GRACE_PERIOD;
 
@@ -16,6 +17,8 @@ use super::{HoldError, Revocation};
 
 /// The most holds that one `DELETE` may name.
 const MAX_DELETED: usize = 1_000;
+
+const CONFIRM_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
 type Callback = Box<dyn FnOnce(Revocation) + Send>;
 
@@ -32,7 +35,7 @@ pub(super) struct Stream {
 
 enum Ended {
     Hold(String),
-    /// It is dropped once the agent has heard of all before it.
+    /// It is dropped once the agent has heard of all before it, or has failed to.
     Flush(#[expect(dead_code, reason = "its end is the signal")] Sender<()>),
 }
 
@@ -160,14 +163,28 @@ fn call(callback: Option<Callback>, revocation: Revocation) {
     _ = catch_unwind(AssertUnwindSafe(|| callback.map(|it| it(revocation))));
 }
 
-/// A confirmation that is lost errs on the safe side: its hold counts as unconfirmed.
+/// A session counts as open until an agent has heard of its end, so that is repeated until one has (L9).
 fn confirm(socket: &Socket, ended: &Receiver<Ended>) {
-    for first in ended {
-        let batch = Vec::from_iter(iter::once(first).chain(ended.try_iter()).take(MAX_DELETED));
-        let hold = |it: &Ended| if let Ended::Hold(hold) = it { Some(hold.clone()) } else { None };
-        let holds = Vec::from_iter(batch.iter().filter_map(hold));
-        if !holds.is_empty() {
-            _ = socket.delete(&holds);
+    let mut unheard = Vec::new();
+    loop {
+        let first = if unheard.is_empty() { ended.recv().ok() } else { pause(ended) };
+        if first.is_none() && unheard.is_empty() {
+            return;
         }
+        let batch = Vec::from_iter(first.into_iter().chain(ended.try_iter()));
+        let hold = |it: &Ended| if let Ended::Hold(hold) = it { Some(hold.clone()) } else { None };
+        unheard.extend(batch.iter().filter_map(hold));
+        let is_heard = |holds: &&[String]| !socket.delete(holds).is_err_and(|it| it.is_retryable());
+        let heard: usize = unheard.chunks(MAX_DELETED).take_while(is_heard).map(<[_]>::len).sum();
+        unheard.drain(..heard);
     }
+}
+
+/// Waits until it is time to try again, or another session has ended.
+fn pause(ended: &Receiver<Ended>) -> Option<Ended> {
+    let next = ended.recv_timeout(CONFIRM_AGAIN_AFTER);
+    if next.as_ref().is_err_and(|&it| it == RecvTimeoutError::Disconnected) {
+        thread::sleep(CONFIRM_AGAIN_AFTER);
+    }
+    next.ok()
 }

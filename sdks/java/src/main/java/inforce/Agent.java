@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps holds at the local agent, over its Unix socket.
@@ -19,6 +21,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Agent implements Keeper {
   /** After this much silence the agent counts as frozen, or without a lease. */
   private static final long SILENCE_MS = 1_000;
+
+  /** A confirmation that no agent has heard is sent again after this long. */
+  private static final long CONFIRM_AGAIN_MS = 250;
 
   private static final int IDS_AT_ONCE = 1_000;
   private static final byte[] NO_BODY = {};
@@ -163,10 +168,20 @@ final class Agent implements Keeper {
     for (String ids; !(ids = takeEnded()).isEmpty(); ) {
       try {
         AgentReply.to(socket, "DELETE /v1/holds/" + ids, NO_BODY).close();
-      } catch (IOException | InforceException lost) {
-        // The receipt then says "unconfirmed", which errs on the safe side.
+      } catch (IOException | NotCurrentException unheard) {
+        confirmLater(ids);
+        return;
+      } catch (InforceException unknown) {
+        // The agent has forgotten them already.
       }
     }
+  }
+
+  /** Their sessions count as open until an agent has heard, or this process has exited. */
+  private synchronized void confirmLater(String ids) {
+    ended.addAll(List.of(ids.split(",")));
+    CompletableFuture.delayedExecutor(CONFIRM_AGAIN_MS, TimeUnit.MILLISECONDS, Hold.THREADS)
+        .execute(this::sendEnded);
   }
 
   private synchronized String takeEnded() {
