@@ -94,6 +94,8 @@ Each now has a scripted test, and is in `xtask/mutants.toml`. Overlooking only t
 
 ## Fine points of release 0.4
 
+Since 0.5, an agent forgets a session [only on evidence](evidence-of-a-sessions-end.md), whatever the first two points say of restarts, room, time and closed streams.
+
 - **A session that is left over.** If an expiry, a reload or an earlier write has taken the hold away, its session counts against each later removal or lock-out of that person, even after a rename, or of any group, userset or link, and against each change to a role or a model. Beyond 100 such sessions on a server, the rest count against everybody's. The agent forgets such sessions when it restarts or needs room for new holds, or when their process exits or closes its shared stream. If it can see neither, as with a single hold at its HTTP port, it forgets after 1 hour.
 - **A shared stream.** At the agent's HTTP port, streams can take three quarters of the connections, and a further one gets a 429. For many holds, open one stream with `POST /v1/holds/streams`, and give each request its `stream` and a number of your own as `tag`. A revocation repeats the tag, and may arrive before `held` does. If the stream breaks or falls silent, end all its sessions at once, and delete their holds. Keep a silent stream open until they have ended. If it has closed, then for up to 1 s more than `close_within_ms`, a write that takes an undeleted hold away counts it as `unconfirmed`.
 - **A server's first hold** since it was cut off also waits for an entry in the log, and fails if the server cannot reach a node.

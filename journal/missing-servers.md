@@ -46,7 +46,7 @@ A server that dies within 10 s of its last session is missing although nothing i
 ## What it does not cover
 
 - An agent of release 0.3 never goes on record, and no agent does before the cluster is at version 13.
-- A server's next agent knows nothing of the last one's stuck sessions, and clears them.
+- In release 0.4, a server's next agent knew nothing of the last one's stuck sessions, and cleared them. [L9](evidence-of-a-sessions-end.md) has mended that.
 - A restore or a forced `excuse` may lose entries, so it [replaces the record by a stand-in](bugs/restore_misjudges_missing_servers.md), which only an operator can strike off.
 
 ## Fine points of release 0.4

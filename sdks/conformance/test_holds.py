@@ -210,6 +210,29 @@ def test_sessions_end_with_their_agent_and_new_ones_follow_it_back(app, cluster,
         assert app.take_away([app.hold(bo)], "revoke", bo) == ONE_CLOSED
 
 
+def test_the_next_agent_hears_of_the_sessions_that_have_ended_and_counts_the_others(app, cluster):
+    sessions = {}
+
+    @with_a_lease
+    def _(ana):
+        app.write("grant", ana)
+        sessions.update(subject=ana, open=app.hold(ana, manner="works_on"), ended=app.hold(ana))
+
+    def removal():
+        return app.write("revoke", sessions["subject"])
+
+    def counts_one():
+        receipt = removal()
+        assert receipt["verdict"] == "unverified"
+        return receipt["holds"].get("unconfirmed") == 1 and "serversunheard" not in receipt["holds"]
+
+    with cluster.agent_killed():
+        assert app.ending(sessions["ended"]) == "closed not_current"
+    eventually(counts_one)
+    assert app.sdk.ask("release", sessions["open"]) == "done"
+    eventually(lambda: removal()["verdict"] == "verified")
+
+
 @pytest.mark.parametrize("was_revoked", [True, False])
 def test_an_open_session_still_counts_after_its_agent_has_been_silent(app, cluster, was_revoked):
     sessions = {}

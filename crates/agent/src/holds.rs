@@ -3,8 +3,10 @@
 pub(crate) mod socket;
 mod stream;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
@@ -15,14 +17,14 @@ use inforce_api::{
     MAX_CLOSE_WITHIN_MS, Problem, ProblemKind,
 };
 use inforce_cache::holds::{Asks, Desk, HoldError, HoldTerms, MAX_HOLDS, RevokeReason, Taken};
-use inforce_http::{Charge, Failures, Payer, Scrape};
+use inforce_http::{Failures, Peer, Scrape};
 use inforce_worker::Question;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use tokio::time::timeout;
 
 pub(crate) use self::stream::Streams;
-use self::stream::{Stream, single};
+use self::stream::{Listener, Stream, single};
 use crate::api::{Api, Caller, Shared};
 use crate::checks::{self, MAX_WAIT};
 
@@ -52,7 +54,12 @@ impl Asks for HeldCheck {
         Failures
     )
 )]
-pub(crate) async fn take(State(api): Shared, _: Caller, body: Body) -> Result<Response, Problem> {
+pub(crate) async fn take(
+    State(api): Shared,
+    _: Caller,
+    Extension(peer): Extension<Arc<Peer>>,
+    body: Body,
+) -> Result<Response, Problem> {
     let request @ HoldRequest { at_least, wait_ms, close_within_ms, stream, tag, .. } =
         api.bodies.json(body).await?;
     let close_within_ms = close_within_ms.unwrap_or(DEFAULT_CLOSE_WITHIN_MS);
@@ -64,8 +71,9 @@ pub(crate) async fn take(State(api): Shared, _: Caller, body: Body) -> Result<Re
     let check = Check::from(request);
     let given = check.given()?;
     let held = Box::new(HeldCheck(check, given));
-    let own = stream.is_none().then(|| Stream::open(&api)).transpose()?;
-    let (stream, events) = api.streams.find(stream.or(own.as_ref().map(Stream::id)))?;
+    let own = stream.is_none().then(|| Stream::single(&api, &peer)).transpose()?;
+    let (stream, Listener { events, owner }) =
+        api.streams.find(stream.or(own.as_ref().map(Stream::id)))?;
 
     let wait = wait_ms.map(|ms| MAX_WAIT.min(Duration::from_millis(ms.into())));
     let mut allowed = [false];
@@ -76,16 +84,7 @@ pub(crate) async fn take(State(api): Shared, _: Caller, body: Body) -> Result<Re
     }
 
     let close_within = Duration::from_millis(close_within_ms.into());
-    let payer = Charge::current().map(|it| it.payer());
-    let process = if let Some(Payer::Process(id)) = payer { Some(id) } else { None };
-    let terms = HoldTerms {
-        stream,
-        is_shared: own.is_none(),
-        process,
-        events: Some(events),
-        tag,
-        close_within,
-    };
+    let terms = HoldTerms { stream, owner, events: Some(events), tag, close_within };
     let patience = wait.unwrap_or_default().max(COVER_TIMEOUT);
     let taken = timeout(patience, api.holds.take(held, terms)).await;
     let Taken { hold, position } = taken.unwrap_or(Err(HoldError::NotCurrent)).map_err(problem)?;
@@ -107,9 +106,13 @@ pub(crate) async fn take(State(api): Shared, _: Caller, body: Body) -> Result<Re
         Failures
     )
 )]
-pub(crate) async fn open(State(api): Shared, _: Caller) -> Result<Response, Problem> {
+pub(crate) async fn open(
+    State(api): Shared,
+    _: Caller,
+    Extension(peer): Extension<Arc<Peer>>,
+) -> Result<Response, Problem> {
     api.permit_holds()?;
-    Ok(Stream::open(&api)?.shared())
+    Stream::shared(&api, &peer)
 }
 
 /// Say that a hold's session has ended

@@ -2,14 +2,17 @@
 //!
 //! The cache's own thread keeps them, so a hold is checked and filed between two deltas, and misses none.
 //! Other threads leave their requests at a [`Desk`]. A revoked hold stays on the books until its
-//! application confirms, and the replica counts it against the write that took it away. A hold whose
-//! stream ends while it stands stays for as long as its application may take to notice that, and end
-//! the session.
+//! application confirms, and the replica counts it against the write that took it away. Its session
+//! counts as open until then, or until its application has gone, whatever becomes of its stream (L9).
 
+mod clerk;
 mod desk;
 mod leftovers;
+mod owner;
 mod parking;
+mod predecessors;
 mod record;
+mod register;
 mod sift;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
@@ -25,17 +28,26 @@ use inforce_protocol::{
 };
 use tokio::sync::oneshot;
 
+pub(crate) use self::clerk::Clerk;
 pub use self::desk::{Desk, HoldError, HoldTerms, Revocation, RevokeReason, Taken};
 use self::desk::{Request, Taking};
-use self::leftovers::Owner;
-pub(crate) use self::record::Clerk;
+use self::owner::Census;
+pub use self::owner::{Owner, Process};
 pub(crate) use self::sift::Sifting;
 use self::sift::{Fallen, Loan};
 use crate::inbox::Door;
+use crate::state::THIS_AGENT;
 
 /// The most holds on one server, and the most that their answers may rest on, at about 100 bytes each.
 pub const MAX_HOLDS: usize = 100_000;
 const MAX_WEIGHT: usize = 4_000_000;
+
+/// The most sessions that may be open, with those whose holds have been revoked.
+const MAX_SESSIONS: usize = 3 * MAX_HOLDS;
+
+/// The search for applications that have gone rests for so many times as long as it took, within this limit.
+const SWEEP_RESTS: u32 = 200;
+const LONGEST_REST: Duration = Duration::from_secs(1);
 
 /// New holds take no more of a turn than this.
 const ADMITS_FOR: Duration = Duration::from_micros(500);
@@ -65,7 +77,7 @@ struct Hold {
 impl Hold {
     /// L7: the removals after `since` answer for this revoked hold, until it is confirmed.
     fn leave_over(&self, id: u64, since: Position, desk: &Desk) {
-        desk.leftovers().add(id, self.subject, since, Owner::of(&self.terms));
+        desk.leftovers().add(id, self.subject, since, self.terms.owner.clone());
     }
 }
 
@@ -91,10 +103,12 @@ pub(crate) struct Holds {
     /// That of the incarnation which parked them.
     inherited_cover: Moment,
     has_lapsed: bool,
+    is_calling_roll: bool,
     has_writer: bool,
     needed_at: Moment,
     hurried_at: Moment,
     expiries_at: Moment,
+    sweep_at: Moment,
     /// Who waits for the last session to end, since the agent is stopping.
     wound_down: Option<oneshot::Sender<bool>>,
 }
@@ -103,7 +117,6 @@ impl Holds {
     fn new(desk: Desk, door: Door, head: &Head) -> Self {
         let position = head.history.position();
         desk.open(door);
-        desk.leftovers().sweep();
         desk.leftovers().begin_at(position);
         // An entry just now could make other servers that are loading end their sessions, so it lingers.
         let lingers = desk.record().is_wanted();
@@ -125,10 +138,12 @@ impl Holds {
             covered_until: Moment::ZERO,
             inherited_cover: Moment::ZERO,
             has_lapsed: false,
+            is_calling_roll: true,
             has_writer: true,
             needed_at: if lingers { boottime() } else { Moment::ZERO },
             hurried_at: Moment::ZERO,
             expiries_at: Moment::ZERO,
+            sweep_at: Moment::ZERO,
             wound_down: None,
         }
     }
@@ -155,7 +170,6 @@ impl Holds {
                     replica.count_hold(boottime(), blame, Closing::Checking);
                 }
                 Request::Abandon(stream) => {
-                    self.desk.leftovers().sweep();
                     let own = self.by_stream.range((stream, 0)..=(stream, u64::MAX));
                     for id in Vec::from_iter(own.map(|&(_, id)| id)) {
                         self.abandon(id);
@@ -265,6 +279,12 @@ impl Holds {
                 self.desk.record().renew();
             }
         }
+        // L8: a revert looks like any other absence, and the run that it undid may have left the record.
+        if !std::mem::replace(&mut self.is_calling_roll, replica.is_calling_roll())
+            && self.is_calling_roll
+        {
+            self.desk.record().renew();
+        }
         self.covered_until = replica.holds_covered_until().max(self.inherited_cover);
         self.has_lapsed = now >= self.covered_until + GRACE_PERIOD;
         self.run_timers(now, replica);
@@ -292,7 +312,11 @@ impl Holds {
         if !self.is_idle() {
             self.needed_at = now;
         }
-        let is_out_of_time = self.write_off_the_gone(now);
+        let is_out_of_time =
+            self.wound_down.is_some() && self.holds.values().all(|hold| hold.is_overdue);
+        if is_out_of_time || now >= self.sweep_at {
+            self.write_off_the_gone(is_out_of_time);
+        }
         self.report_leftovers(now, replica);
         replica.note_holds_idle(self.is_idle());
         self.declare(now, replica);
@@ -314,17 +338,22 @@ impl Holds {
         replica.declare_holds(now, self.is_active);
     }
 
-    /// Once no session has any time left, forgets those whose applications have gone, and returns true.
-    fn write_off_the_gone(&mut self, now: Moment) -> bool {
-        if self.wound_down.is_none() || !self.holds.values().all(|hold| hold.is_overdue) {
-            return false;
-        }
-        let gone = self.holds.iter().filter(|(_, hold)| Owner::of(&hold.terms).has_gone(now));
-        for id in Vec::from_iter(gone.map(|(&id, _)| id)) {
-            self.forget(id);
-        }
-        self.desk.leftovers().sweep_thoroughly(now);
-        true
+    /// L9: forgets the overdue sessions whose applications have gone. A hold that a write has taken away
+    /// stays for that write's retries, unless the agent `is_stopping`.
+    fn write_off_the_gone(&mut self, is_stopping: bool) {
+        let began = boottime();
+        let mut census = Census::default();
+        let mut has_gone = |owner: &Owner| self.desk.has_gone(&mut census, owner);
+        let orphans = self.desk.leftovers().orphans(&mut has_gone);
+        let mut gone = match is_stopping {
+            true => Vec::from_iter(self.holds.keys().copied()),
+            false => Vec::from_iter(self.unblamed.iter().map(|&(_, id)| id)),
+        };
+        gone.retain(|id| has_gone(&self.holds[id].terms.owner));
+        orphans.into_iter().for_each(|id| _ = self.desk.erase(id));
+        gone.into_iter().for_each(|id| drop(self.write_off(id)));
+        let now = boottime();
+        self.sweep_at = now + (now.since(began) * SWEEP_RESTS).min(LONGEST_REST);
     }
 
     fn admit(
@@ -350,6 +379,7 @@ impl Holds {
                 }
             };
             if outcome == Ok(true) {
+                self.desk.register().add(*THIS_AGENT, id, subject, terms.owner.process);
                 self.by_stream.insert((terms.stream, id));
                 let hold = Hold {
                     terms,
@@ -366,7 +396,7 @@ impl Holds {
                 position: writer.position(),
             };
             if reply.send(outcome.map(taken)).is_err() {
-                self.forget(id);
+                self.write_off(id);
             }
             if boottime() >= now + ADMITS_FOR {
                 break;
@@ -375,14 +405,16 @@ impl Holds {
         Ok(())
     }
 
-    /// Whether another hold fits. Sessions that were never confirmed must not keep new ones out.
+    /// Whether another hold fits. Sessions that were never confirmed make way, and become leftovers.
     fn make_room(&mut self, watchlist: &mut Watchlist) -> bool {
         while self.holds.len() >= MAX_HOLDS || watchlist.weight() >= MAX_WEIGHT {
             let Some((_, oldest)) = self.unblamed.pop_first() else { return false };
-            self.holds.remove(&oldest);
+            if let Some(hold) = self.holds.remove(&oldest) {
+                hold.leave_over(oldest, Position::ZERO, &self.desk);
+            }
             watchlist.remove(oldest);
         }
-        true
+        self.desk.register().len() < MAX_SESSIONS
     }
 
     /// Tells the application, unless it has been told. The hold stays on the watchlist while it closes, so
@@ -394,10 +426,7 @@ impl Holds {
         self.by_stream.remove(&(hold.terms.stream, id));
         self.desk.count_revoked(reason);
         if let Some(events) = hold.terms.events.take() {
-            let is_heard =
-                events.send(Revocation { hold: id, tag: hold.terms.tag, position, reason }).is_ok();
-            // Once it has closed, it shows that the session's application has gone.
-            hold.terms.events = (hold.terms.is_shared || !is_heard).then_some(events);
+            _ = events.send(Revocation { hold: id, tag: hold.terms.tag, position, reason });
         }
     }
 
@@ -417,21 +446,28 @@ impl Holds {
     }
 
     fn run_timers(&mut self, now: Moment, replica: &mut Replica) {
+        let mut census = Census::default();
         while let Some(&(due, id)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.pop_first();
             let hold = self.holds.get_mut(&id).expect("a timer ends with its hold");
             let is_new = !std::mem::replace(&mut hold.is_overdue, true);
-            if is_new && !hold.is_abandoned {
+            let has_gone = is_new && self.desk.has_gone(&mut census, &hold.terms.owner);
+            let was_abandoned = std::mem::take(&mut hold.is_abandoned);
+            if is_new && !(was_abandoned && has_gone) {
                 self.desk.count_unconfirmed();
             }
             match hold.blame.filter(|_| is_new) {
                 Some(blame) => {
                     replica.count_hold(now, blame, Closing::Overdue);
                     self.timers.insert((*hold.due.insert(due + AWAITED_FOR), id));
-                    hold.leave_over(id, blame.upto, &self.desk);
+                    match has_gone {
+                        true => _ = self.desk.erase(id),
+                        false => hold.leave_over(id, blame.upto, &self.desk),
+                    }
                 }
+                None if has_gone => drop(self.write_off(id)),
                 // Its session may still be open when a write takes the permission away.
-                None if is_new && !hold.is_abandoned => _ = self.unblamed.insert((due, id)),
+                None if is_new => _ = self.unblamed.insert((due, id)),
                 None => drop(self.forget(id)),
             }
         }
@@ -439,11 +475,16 @@ impl Holds {
 
     /// The application says that the session has ended. Returns whether the hold was known.
     fn end(&mut self, id: u64, replica: &mut Replica) -> bool {
-        self.desk.leftovers().remove(id);
-        let Some(Hold { blame, is_overdue, .. }) = self.forget(id) else { return false };
+        let Some(Hold { blame, is_overdue, .. }) = self.write_off(id) else { return false };
         let step = if is_overdue { Closing::ConfirmedLate } else { Closing::Confirmed };
         blame.inspect(|&blame| replica.count_hold(boottime(), blame, step));
         true
+    }
+
+    /// L9: there is evidence that the session has ended.
+    fn write_off(&mut self, id: u64) -> Option<Hold> {
+        self.desk.erase(id);
+        self.forget(id)
     }
 
     fn forget(&mut self, id: u64) -> Option<Hold> {

@@ -56,6 +56,7 @@ impl Supervisor {
         let mut handover = Handover::new(&self.config);
         if let Some(path) = self.config.layout.path() {
             handover.succeed(self.leave_for_predecessor(path).await?);
+            self.holds.inherit(path).await;
         }
         let seeds = self.config.seeds().await;
         let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), seeds.clone()).await?;

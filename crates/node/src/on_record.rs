@@ -1,15 +1,16 @@
 //! Has the log note whether an agent may have sessions open (L8).
 
 use inforce_link::Certificate;
-use inforce_protocol::{HoldsStatement, Position, Recorded, Version};
+use inforce_protocol::{AgentId, CacheName, HoldsStatement, Position, Recorded, Version};
 use inforce_state::command::Command;
 
 use crate::write::{Writer, refuse_if_retired, wait_until_in_force};
 
-/// Answers the holder of `certificate`.
+/// Answers the holder of `certificate`, who speaks this `version`.
 pub(crate) async fn answer(
     writer: &Writer,
     certificate: &Certificate,
+    version: Version,
     statement: HoldsStatement,
 ) -> Recorded {
     // N4: until then, the node may not even know the cluster's version.
@@ -19,8 +20,33 @@ pub(crate) async fn answer(
     if writer.credentials.cluster_version() < Version::FOURTH {
         return Recorded::NotKept;
     }
-    let noted = note(writer, certificate, statement).await;
-    noted.map_or_else(|why| Recorded::Failed(why.to_string()), Recorded::At)
+    let position = match note(writer, certificate, statement).await {
+        Ok(position) => position,
+        Err(why) => return Recorded::Failed(why.to_string()),
+    };
+    let record = writer.leases.on_record();
+    let latest = certificate.holder.server().and_then(|it| record.latest(it, statement.agent));
+    match latest.map(|(stint, _)| stint).filter(|&it| it > statement.stint) {
+        Some(later) if version >= Version::FIFTH => Recorded::Passed(later),
+        Some(later) if statement.stint.is_on_record() && !later.is_on_record() => {
+            Recorded::Failed("the log has taken this agent off the record since".to_owned())
+        }
+        _ => Recorded::At(position),
+    }
+}
+
+/// The same, unless the agent is on a roll. Its successor then runs on a copy of its disk (L9).
+pub(crate) async fn answer_unless_heard(
+    writer: &Writer,
+    certificate: &Certificate,
+    statement: HoldsStatement,
+) -> Recorded {
+    let is_it = |(_, agent): (CacheName, AgentId)| agent == statement.agent;
+    let Writer { leases, .. } = writer;
+    match leases.on_record().agents().any(is_it) && !leases.missing().into_iter().any(is_it) {
+        true => Recorded::Heard,
+        false => answer(writer, certificate, Version::FIFTH, statement).await,
+    }
 }
 
 async fn note(

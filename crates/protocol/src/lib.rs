@@ -8,7 +8,7 @@
 //! Those three modules hold the rules, which are proved. [`policy`] holds what is only tuned.
 //! Rules are cited by the names that docs/rules.md gives them: C1 to C11 for a cache, K1 to K5
 //! for a check, T1 to T11 for a relay, N1 to N7 for a node, W1 for a write, H1 to H7 for histories,
-//! O1 to O4 for scopes, L1 to L8 for holds and R1 to R3 for the roster.
+//! O1 to O4 for scopes, L1 to L9 for holds and R1 to R3 for the roster.
 
 pub mod cache;
 pub mod late;

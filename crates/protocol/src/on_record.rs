@@ -59,8 +59,17 @@ impl std::str::FromStr for AgentId {
 pub struct Stint(u64);
 
 impl Stint {
-    /// What a server's next agent says of one that has ended.
+    /// What an agent of release 0.4 says of the one before it. None can follow it.
     pub const LAST: Self = Self(u64::MAX - 1);
+
+    /// More than any agent goes through while a request of its own is on its way.
+    const LEAP: u64 = 1 << 32;
+
+    /// One that undoes this, and every request that is as old. There is none after the last.
+    pub fn far_beyond(self, has_sessions: bool) -> Option<Self> {
+        let beyond = self.0.checked_add(Self::LEAP).filter(|&it| it < u64::MAX - Self::LEAP)?;
+        Some(Self(beyond).saying(has_sessions))
+    }
 
     /// Whether the agent may have sessions.
     pub fn is_on_record(self) -> bool {
@@ -94,4 +103,9 @@ pub enum Recorded {
     NotKept,
     /// This node cannot say, for this reason.
     Failed(String),
+    /// From version 14 on: the log has this later stint. The agent's machine has been reverted, or
+    /// another agent has spoken for it.
+    Passed(Stint),
+    /// From version 14 on: the agent that is said to have gone is on a roll.
+    Heard,
 }

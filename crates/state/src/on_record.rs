@@ -37,9 +37,14 @@ impl OnRecord {
 
     /// The entry that has noted this `stint`, or a later one.
     pub fn noted_at(&self, server: CacheName, agent: AgentId, stint: Stint) -> Option<Position> {
-        let key = (server, agent);
-        let &(noted, position) = self.on.get(&key).or_else(|| self.off.get(&key))?;
+        let (noted, position) = self.latest(server, agent)?;
         (noted >= stint).then_some(position)
+    }
+
+    /// The highest stint of an agent, and the entry that has noted it.
+    pub fn latest(&self, server: CacheName, agent: AgentId) -> Option<(Stint, Position)> {
+        let key = (server, agent);
+        self.on.get(&key).or_else(|| self.off.get(&key)).copied()
     }
 
     /// Whether another of this server's agents fits.

@@ -12,8 +12,8 @@ use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use inforce_api::{HOLD_HEARTBEAT, HoldEvent, HoldId, Problem, ProblemKind};
-use inforce_cache::holds::Revocation;
-use inforce_http::Tenure;
+use inforce_cache::holds::{Owner, Process, Revocation};
+use inforce_http::{Peer, Tenure};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, timeout_at};
@@ -27,13 +27,17 @@ const LINES_AT_ONCE: usize = 256;
 
 /// The streams that new holds may join.
 #[derive(Default)]
-pub(crate) struct Streams(Mutex<HashMap<u64, UnboundedSender<Revocation>>>);
+pub(crate) struct Streams(Mutex<HashMap<u64, Listener>>);
+
+/// The other end of a stream.
+#[derive(Clone)]
+pub(super) struct Listener {
+    pub(super) events: UnboundedSender<Revocation>,
+    pub(super) owner: Owner,
+}
 
 impl Streams {
-    pub(super) fn find(
-        &self,
-        id: Option<HoldId>,
-    ) -> Result<(u64, UnboundedSender<Revocation>), Problem> {
+    pub(super) fn find(&self, id: Option<HoldId>) -> Result<(u64, Listener), Problem> {
         let found = id.and_then(|HoldId(id)| Some((id, self.0.lock().get(&id)?.clone())));
         found.ok_or_else(|| Problem::new(ProblemKind::Gone, "that stream has ended: open another"))
     }
@@ -49,11 +53,19 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    pub(super) fn open(api: &Arc<Api>) -> Result<Self, Problem> {
+    /// The stream of one hold that is yet to be taken.
+    pub(super) fn single(api: &Arc<Api>, peer: &Peer) -> Result<Self, Problem> {
+        Self::open(api, peer, false)
+    }
+
+    fn open(api: &Arc<Api>, peer: &Peer, is_shared: bool) -> Result<Self, Problem> {
         let tenure = Tenure::take()?;
-        let (sender, revocations) = unbounded_channel();
+        let (events, revocations) = unbounded_channel();
         let id = rand::random();
-        api.streams.0.lock().insert(id, sender);
+        // L9: over TCP, a proxy or a timeout may end a stream whose application runs on.
+        let stream = (is_shared && peer.tcp.is_none()).then(|| events.clone());
+        let owner = Owner { process: peer.process.and_then(Process::with_id), stream };
+        api.streams.0.lock().insert(id, Listener { events, owner });
         let beat_at = Instant::now() + HOLD_HEARTBEAT;
         Ok(Self { api: Arc::clone(api), id, revocations, beat_at, _tenure: tenure })
     }
@@ -63,9 +75,10 @@ impl Stream {
     }
 
     /// The reply that lasts for as long as its client listens.
-    pub(super) fn shared(self) -> Response {
-        let first = HoldEvent::Opened { stream: self.id() };
-        self.respond(first)
+    pub(super) fn shared(api: &Arc<Api>, peer: &Peer) -> Result<Response, Problem> {
+        let stream = Self::open(api, peer, true)?;
+        let first = HoldEvent::Opened { stream: stream.id() };
+        Ok(stream.respond(first))
     }
 
     /// The reply that ends with the one hold that it has.

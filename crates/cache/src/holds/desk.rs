@@ -1,5 +1,7 @@
 //! Where other threads take and end holds. It outlasts the cache's incarnations.
 
+use std::io;
+use std::path::Path;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -9,11 +11,14 @@ use inforce_index::relate::Unanswerable;
 use inforce_index::{Asks, boottime};
 use inforce_protocol::{Blame, GRACE_PERIOD, HOLDS_CURRENT_FOR, Moment, Position};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::leftovers::Leftovers;
+use super::owner::{Census, Owner};
 use super::parking::Parked;
 use super::record::Record;
+use super::register::{Inherited, Register};
 use crate::inbox::Door;
 
 /// A session has a grace period to notice that its stream has ended, and at most as long to close.
@@ -21,6 +26,10 @@ const SESSIONS_END_WITHIN: Duration = GRACE_PERIOD.saturating_mul(2);
 
 /// How long an agent that stops waits for the log. If that is too short, its successor tells the nodes.
 const SIGNS_OFF_WITHIN: Duration = Duration::from_secs(3);
+
+/// An agent that stops has the register for a moment longer than its region.
+const REGISTER_ATTEMPTS: u32 = 500;
+const REGISTER_BACKOFF: Duration = Duration::from_millis(10);
 
 /// Why a hold was revoked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,11 +69,9 @@ pub struct Revocation {
 pub struct HoldTerms {
     /// Names the holds that are [abandoned](Desk::abandon) together.
     pub stream: u64,
-    /// Whether that stream lasts as long as the application, and not only as this hold.
-    pub is_shared: bool,
-    /// The process that has taken it, if the kernel names it.
-    pub process: Option<i32>,
-    /// Takes its revocation, and is dropped after that unless the stream is shared.
+    /// The application that listens to that stream.
+    pub owner: Owner,
+    /// Takes its revocation, and is dropped after that.
     pub events: Option<mpsc::UnboundedSender<Revocation>>,
     /// The application's own number for it.
     pub tag: Option<u64>,
@@ -118,6 +125,11 @@ struct Shared {
     /// There is none between two incarnations.
     queue: Mutex<Option<(Door, Vec<Request>)>>,
     leftovers: Mutex<Leftovers>,
+    register: Mutex<Register>,
+    /// Raised once the earlier agents' sessions are known.
+    has_inherited: CancellationToken,
+    /// The agent is about to end the streams itself, so their ends show nothing.
+    is_hanging_up: AtomicBool,
     parked: Mutex<Option<Parked>>,
     record: Record,
     is_winding_down: AtomicBool,
@@ -149,12 +161,50 @@ impl Desk {
 
     /// The sessions of these holds have ended. Returns zero if none of them was known.
     pub async fn end(&self, holds: Vec<u64>) -> usize {
+        self.0.has_inherited.cancelled().await;
         let (reply, ended) = oneshot::channel();
         // The cache may be loading, or may begin to before it has read the request.
-        let forget = || holds.iter().filter(|&&hold| self.leftovers().remove(hold)).count();
-        let left_over = forget();
+        let erase = || holds.iter().filter(|&&hold| self.erase(hold)).count();
+        let known = erase();
         self.leave(Request::End(holds.clone(), reply));
-        left_over.max(ended.await.unwrap_or_else(|_| forget()))
+        known.max(ended.await.unwrap_or_else(|_| erase()))
+    }
+
+    /// L9: answers for the sessions that earlier agents have left beside the `region`, which is now this one's.
+    pub(crate) async fn inherit(&self, region: &Path) {
+        let mut opened = Register::open(region);
+        for _ in 1..REGISTER_ATTEMPTS {
+            if !opened.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock) {
+                break;
+            }
+            sleep(REGISTER_BACKOFF).await;
+            opened = Register::open(region);
+        }
+        match opened {
+            Ok(register) => *self.register() = register,
+            Err(error) => tracing::warn!(%error, "cannot read the sessions beside the region"),
+        }
+        let inherited = self.register().inherited();
+        let mut census = Census::default();
+        for Inherited { hold, subject, process } in inherited {
+            let owner = Owner { process: Some(process), stream: None };
+            match census.has_gone(&owner) {
+                true => _ = self.erase(hold),
+                false => self.leftovers().add(hold, subject, Position::ZERO, owner),
+            }
+        }
+        self.0.has_inherited.cancel();
+    }
+
+    /// L9: there is evidence that the session of `hold` has ended. Returns whether it was known.
+    pub(super) fn erase(&self, hold: u64) -> bool {
+        self.leftovers().remove(hold);
+        self.register().remove(hold)
+    }
+
+    /// Whether the application of a session has gone.
+    pub(super) fn has_gone(&self, census: &mut Census, owner: &Owner) -> bool {
+        census.has_gone(owner) && (owner.process.is_some() || !self.0.is_hanging_up.load(Acquire))
     }
 
     /// Nobody listens to `stream` any longer, so its holds end. That confirms none of them.
@@ -166,6 +216,11 @@ impl Desk {
     /// goes off the record, and so is not missed once it has stopped.
     pub async fn wind_down(&self) {
         self.0.is_winding_down.store(true, Relaxed);
+        self.end_sessions().await;
+        self.0.is_hanging_up.store(true, Release);
+    }
+
+    async fn end_sessions(&self) {
         if self.record().is_clear() {
             return;
         }
@@ -177,7 +232,7 @@ impl Desk {
         {
             tracing::warn!(
                 "stopping while on record as having sessions: no removal is verified until this \
-                 agent starts again, or an operator runs `inforce strike-off`"
+                 agent starts again and they have ended, or an operator runs `inforce strike-off`"
             );
         }
     }
@@ -223,6 +278,10 @@ impl Desk {
 
     pub(super) fn leftovers(&self) -> MutexGuard<'_, Leftovers> {
         self.0.leftovers.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn register(&self) -> MutexGuard<'_, Register> {
+        self.0.register.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub(super) fn leave(&self, request: Request) {

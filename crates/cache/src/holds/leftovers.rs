@@ -4,24 +4,14 @@
 //! are, and they decide which writes that concerns.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::time::Duration;
 
-use inforce_index::boottime;
 use inforce_protocol::{LEFTOVERS_REPEATED_EVERY, Leftover, Moment, Position, SubjectHash};
-use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
-use tokio::sync::mpsc::UnboundedSender;
 
-use super::{HoldTerms, Revocation};
+use super::owner::Owner;
 
 /// A relay takes only so many messages from a server. Further sessions count as anybody's.
 const MOST_NAMED: usize = 100;
 const MOST_GROUPS: usize = MOST_NAMED + 20;
-
-/// With so many, every removal is in doubt already.
-const MOST_SESSIONS: usize = 10_000;
-
-const UNKNOWN_OWNER_LASTS: Duration = Duration::from_secs(3_600);
 
 /// The sessions that one message tells of.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,37 +23,6 @@ struct Group {
 struct Session {
     group: Group,
     owner: Owner,
-}
-
-/// What shows that a session's application has gone, and so will confirm nothing.
-pub(super) enum Owner {
-    /// All of a shared stream's sessions end with it.
-    Stream(UnboundedSender<Revocation>),
-    Process(Pid),
-    /// Nothing does, so it counts until then.
-    Unknown(Moment),
-}
-
-impl Owner {
-    /// That of a hold which has been revoked.
-    pub(super) fn of(terms: &HoldTerms) -> Self {
-        let process = terms.process.and_then(Pid::from_raw).map(Self::Process);
-        let known = terms.events.clone().map(Self::Stream).or(process);
-        known.unwrap_or_else(|| Self::Unknown(boottime() + UNKNOWN_OWNER_LASTS))
-    }
-
-    fn has_hung_up(&self) -> bool {
-        matches!(self, Self::Stream(stream) if stream.is_closed())
-    }
-
-    /// This may take a system call.
-    pub(super) fn has_gone(&self, now: Moment) -> bool {
-        match *self {
-            Self::Stream(_) => self.has_hung_up(),
-            Self::Process(id) => test_kill_process(id) == Err(Errno::SRCH),
-            Self::Unknown(until) => now >= until,
-        }
-    }
 }
 
 /// They outlast the cache's incarnations.
@@ -98,9 +57,8 @@ impl Leftovers {
 
     /// Notes the session of `hold`, unless that is known.
     pub(super) fn add(&mut self, hold: u64, subject: SubjectHash, since: Position, owner: Owner) {
-        let session = Session { group: self.group_for(subject, since), owner };
-        let is_new = !self.sessions.contains_key(&hold) && !session.owner.has_hung_up();
-        if is_new && self.sessions.len() < MOST_SESSIONS {
+        if !self.sessions.contains_key(&hold) {
+            let session = Session { group: self.group_for(subject, since), owner };
             *self.groups.entry(session.group).or_default() += 1;
             self.changed.insert(session.group);
             self.sessions.insert(hold, session);
@@ -110,7 +68,7 @@ impl Leftovers {
     fn group_for(&self, subject: SubjectHash, since: Position) -> Group {
         let own = Group { subject: Some(subject), since };
         let is_known = self.groups.contains_key(&own);
-        if self.sessions.len() < MOST_SESSIONS / 2 && (is_known || self.groups.len() < MOST_NAMED) {
+        if is_known || self.groups.len() < MOST_NAMED {
             return own;
         }
         let oldest = self.groups.keys().next().filter(|it| it.subject.is_none());
@@ -127,21 +85,10 @@ impl Leftovers {
         true
     }
 
-    /// Call it when a stream has ended.
-    pub(super) fn sweep(&mut self) {
-        self.remove_if(Owner::has_hung_up);
-    }
-
-    /// Forgets those whose applications have gone.
-    pub(super) fn sweep_thoroughly(&mut self, now: Moment) {
-        self.remove_if(|owner| owner.has_gone(now));
-    }
-
-    fn remove_if(&mut self, has_ended: impl Fn(&Owner) -> bool) {
-        let ended = self.sessions.iter().filter(|(_, it)| has_ended(&it.owner));
-        for hold in Vec::from_iter(ended.map(|(&hold, _)| hold)) {
-            self.remove(hold);
-        }
+    /// The holds of those whose applications have gone.
+    pub(super) fn orphans(&self, mut has_gone: impl FnMut(&Owner) -> bool) -> Vec<u64> {
+        let gone = self.sessions.iter().filter(|(_, it)| has_gone(&it.owner));
+        gone.map(|(&hold, _)| hold).collect()
     }
 
     /// The cache has loaded a state at `position`. After a restore that may be an earlier one.
@@ -158,7 +105,6 @@ impl Leftovers {
     pub(super) fn take_news(&mut self, now: Moment) -> impl Iterator<Item = Leftover> {
         if now >= self.repeat_at {
             self.repeat_at = now + LEFTOVERS_REPEATED_EVERY;
-            self.sweep_thoroughly(now);
             self.changed.extend(self.groups.keys());
         }
         self.version += u64::from(!self.changed.is_empty());
@@ -175,8 +121,9 @@ impl Leftovers {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::holds::owner::Census;
 
-    const STAYS: Owner = Owner::Unknown(Moment(u64::MAX));
+    const STAYS: Owner = Owner { process: None, stream: None };
 
     fn told(leftovers: &mut Leftovers, now: Moment) -> Vec<u32> {
         leftovers.take_news(now).map(|it| it.sessions).collect()
@@ -186,7 +133,9 @@ mod tests {
     fn a_session_is_told_of_again_until_it_is_confirmed_or_its_process_has_gone() {
         let mut leftovers = Leftovers::default();
         let (stream, listener) = tokio::sync::mpsc::unbounded_channel();
-        for (hold, owner) in [(1, STAYS), (1, STAYS), (2, Owner::Stream(stream))] {
+        for (hold, owner) in
+            [(1, STAYS), (1, STAYS), (2, Owner { stream: Some(stream), process: None })]
+        {
             leftovers.add(hold, SubjectHash::of("ana"), Position(5), owner);
         }
         assert_eq!(told(&mut leftovers, Moment::ZERO), [2]);
@@ -194,7 +143,8 @@ mod tests {
         let later = Moment::ZERO + LEFTOVERS_REPEATED_EVERY;
         assert_eq!(told(&mut leftovers, later), [2]);
         drop(listener);
-        leftovers.sweep();
+        assert_eq!(leftovers.orphans(|it| Census::default().has_gone(it)), [2]);
+        leftovers.remove(2);
         assert_eq!(told(&mut leftovers, later), [1]);
         leftovers.remove(1);
         assert_eq!(told(&mut leftovers, later), [0]);
@@ -202,28 +152,15 @@ mod tests {
     }
 
     #[test]
-    fn a_session_without_a_stream_ends_with_its_process_or_else_in_time() {
-        let mut leftovers = Leftovers::default();
-        // No process has so high an id.
-        let gone = Owner::Process(Pid::from_raw(i32::MAX).unwrap());
-        let owners = [Owner::Process(rustix::process::getpid()), gone, Owner::Unknown(Moment(1))];
-        for (hold, owner) in (0..).zip(owners) {
-            leftovers.add(hold, SubjectHash::of("ana"), Position(5), owner);
-        }
-        assert_eq!(told(&mut leftovers, Moment::ZERO), [2]);
-        assert_eq!(told(&mut leftovers, Moment::ZERO + LEFTOVERS_REPEATED_EVERY), [1]);
-    }
-
-    #[test]
     fn very_many_sessions_take_few_messages_and_count_as_anybodys() {
         let mut leftovers = Leftovers::default();
-        for nth in 0..5_000 {
+        for nth in 0..15_000 {
             leftovers.add(nth, SubjectHash::of(&nth.to_string()), Position(nth), STAYS);
         }
         let news = Vec::from_iter(leftovers.take_news(Moment::ZERO));
         assert_eq!(news.len(), MOST_GROUPS);
         let unnamed = news.iter().filter(|it| it.subject.is_none());
-        assert_eq!(unnamed.map(|it| it.sessions as usize).sum::<usize>(), 5_000 - MOST_NAMED);
+        assert_eq!(unnamed.map(|it| it.sessions as usize).sum::<usize>(), 15_000 - MOST_NAMED);
     }
 
     #[test]

@@ -50,6 +50,7 @@ impl Holds {
         };
         desk.change_door(door);
         desk.leftovers().begin_at(writer.position());
+        holds.is_calling_roll = true;
         holds.inherited_cover = holds.covered_until;
         let blame = Blame { after: head.history.position(), upto: writer.position() };
         let watchlist = holds.watchlist.as_mut().expect("they were parked with it");

@@ -1,7 +1,8 @@
-//! Holds: a write waits for the open sessions that it takes away, and its receipt counts them (L1 to L8).
+//! Holds: a write waits for the open sessions that it takes away, and its receipt counts them (L1 to L9).
 
 mod clients;
 mod departures;
+mod evidence;
 mod guard;
 mod missing;
 mod providers;
@@ -312,36 +313,23 @@ async fn an_expiry_revokes_a_hold_and_one_that_was_released_delays_nothing() {
 }
 
 #[tokio::test]
-async fn the_holds_of_a_broken_stream_count_until_their_sessions_must_have_ended() {
-    // The application has 1 s to notice, and 1 s to close.
-    const OPEN_FOR: Duration = Duration::from_secs(2);
+async fn the_holds_of_a_broken_stream_count_and_delay_a_write_only_while_they_have_time_to_close() {
     let cluster = cluster(1, 0).await;
+    run(&cluster, &["grant ana read ward/4", "grant bo read ward/4"]).await;
     let break_stream_of = async |name: &str| {
-        write(&cluster, 0, &format!("in-{name}"), change("grant", name)).await;
         let session = hold(&cluster, 0, &format!("{name} read ward/4")).await;
         await_standing(&cluster, 1).await;
-        let broke = Instant::now();
         drop(session);
         await_standing(&cluster, 0).await;
-        broke
     };
-    let mut names = (0..).map(|nth| format!("user-{nth}"));
-    eventually("a write follows the break closely enough", async || {
-        let name = names.next().unwrap();
-        let broke = break_stream_of(&name).await;
-        let receipt = write(&cluster, 0, &name, change("revoke", &name)).await;
-        assert!(receipt["holds"] != counts(0, 0) || broke.elapsed() >= OPEN_FOR, "{receipt}");
-        receipt["holds"] == counts(0, 1)
-    })
-    .await;
+    break_stream_of("ana").await;
+    assert_eq!(write(&cluster, 0, "soon", change("revoke", "ana")).await["holds"], counts(0, 1));
 
-    eventually("a later write waits for nothing", async || {
-        let name = names.next().unwrap();
-        break_stream_of(&name).await;
-        tokio::time::sleep(OPEN_FOR).await;
-        write(&cluster, 0, &name, change("revoke", &name)).await["holds"] == counts(0, 0)
-    })
-    .await;
+    break_stream_of("bo").await;
+    await_metric(&cluster, "holds_unconfirmed_total 2").await;
+    let late = write(&cluster, 0, "late", change("revoke", "bo")).await;
+    assert_eq!(late["holds"], counts(0, 1));
+    assert!(late["timing"]["sessions_us"].as_u64().unwrap_or(0) < 1_000_000, "{late}");
 }
 
 #[tokio::test]

@@ -91,9 +91,8 @@ impl Places {
     }
 
     pub(super) fn last_use(&self, id: ConnectionId, now: Instant) -> Option<Instant> {
-        self.open
-            .get(&id)
-            .and_then(|place| if place.requests > 0 { Some(now) } else { place.last_use })
+        let place = self.open.get(&id)?;
+        if place.requests > 0 || self.kept.contains_key(&id) { Some(now) } else { place.last_use }
     }
 
     /// The strangers' oldest connection. But an eighth of the places is theirs, so that anybody can
@@ -152,6 +151,19 @@ mod tests {
         assert_eq!(places.victim(now + GRACE), Some(ids[5]));
         places.note_use(ids[5], 1, now);
         assert_eq!(places.victim(now + GRACE), Some(ids[1]));
+    }
+
+    /// An agent would take the end of a silent stream for that of its application.
+    #[test]
+    fn a_connection_that_is_kept_is_never_idle() {
+        let now = Instant::now();
+        let mut places = Places::new(8);
+        let id = places.open(now);
+        places.note_use(id, 0, now);
+        assert!(places.keep(id));
+        assert_eq!(places.last_use(id, now + GRACE), Some(now + GRACE));
+        places.let_go(id);
+        assert_eq!(places.last_use(id, now + GRACE), Some(now));
     }
 
     /// At an agent's port each connection pays for itself, and a stream of holds is a request.

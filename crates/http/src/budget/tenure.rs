@@ -1,4 +1,4 @@
-//! Keeps a connection from making way for others, while it carries a reply that must not break off.
+//! Keeps a connection from making way for others or timing out, while it carries a reply that must not break off.
 
 use std::sync::Arc;
 

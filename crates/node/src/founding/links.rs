@@ -59,7 +59,13 @@ impl Records {
                     return link.send(&self.save().await).await;
                 }
                 (RecordRequest::Holds(statement), _) if matches!(peer, Identity::Cache(_)) => {
-                    let reply = on_record::answer(writer, link.peer_certificate(), statement).await;
+                    let asker = link.peer_certificate();
+                    let reply = on_record::answer(writer, asker, link.version(), statement).await;
+                    return link.send(&reply).await;
+                }
+                (RecordRequest::HoldsUnlessHeard(it), _) if matches!(peer, Identity::Cache(_)) => {
+                    let asker = link.peer_certificate();
+                    let reply = on_record::answer_unless_heard(writer, asker, it).await;
                     return link.send(&reply).await;
                 }
                 (RecordRequest::OldSdk(agent), _) if let Identity::Cache(server) = peer => {
@@ -67,7 +73,10 @@ impl Records {
                     return link.send(&true).await;
                 }
                 (
-                    RecordRequest::Carry(_) | RecordRequest::Holds(_) | RecordRequest::OldSdk(_),
+                    RecordRequest::Carry(_)
+                    | RecordRequest::Holds(_)
+                    | RecordRequest::HoldsUnlessHeard(_)
+                    | RecordRequest::OldSdk(_),
                     None,
                 )
                 | (_, Some(_)) => {

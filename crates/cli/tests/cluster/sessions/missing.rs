@@ -6,12 +6,13 @@ use inforce_protocol::{HOLDS_END_WITHIN, Version};
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use super::evidence::application;
 use super::{await_metric, await_standing, change, cluster, counts, hold, run, start_agent, write};
 use crate::backups::{CONFIRMED, restore};
 use crate::harness::{Cluster, eventually, reply};
 
 /// Waits until every node lists just these `servers`.
-async fn await_missing(cluster: &Cluster, servers: &[&str]) {
+pub(super) async fn await_missing(cluster: &Cluster, servers: &[&str]) {
     for node in 0..cluster.nodes().len() {
         eventually("the status lists the missing servers", async || {
             let status = cluster.http(node, Method::GET, "/v1/status").send().await;
@@ -74,13 +75,18 @@ async fn a_server_that_stays_cut_off_is_missing_across_restarts_until_it_reports
 async fn a_killed_server_is_missing_until_its_next_agent_reports_or_an_operator_strikes_it_off() {
     let cluster = cluster(2, 0).await;
     run(&cluster, &["grant ana read ward/4"]).await;
+    let mut sessions = Vec::new();
     for server in 0..2 {
-        let _session = hold(&cluster, server, "ana read ward/4").await;
+        sessions.push(hold(&cluster, server, "ana read ward/4").await);
         cluster.server(server).kill();
     }
     await_missing(&cluster, &["server-1", "server-2"]).await;
     assert_eq!(write(&cluster, 1, "hired", change("grant", "bo")).await["holds"], counts(0, 0));
     start_agent(&cluster).await;
+    // The new agent cannot see the process of a client at its port, so it waits for a confirmation.
+    assert_eq!(hold(&cluster, 0, "bo read ward/4").await.end().await, 204);
+    await_missing(&cluster, &["server-1", "server-2"]).await;
+    assert_eq!(sessions[0].end().await, 204);
     await_missing(&cluster, &["server-2"]).await;
     let receipt = write(&cluster, 2, "fired", change("revoke", "ana")).await;
     assert_eq!((&receipt["holds"], &receipt["verdict"]), (&one_missing(), &json!("unverified")));
@@ -117,9 +123,9 @@ async fn an_agent_that_has_stopped_is_unheard_only_if_it_left_a_session_open() {
     let session = async |server| hold(&cluster, server, "ana read ward/4").await;
     let stop = async |server: usize| _ = cluster.server(server).stop().await;
     // Its application has died, as a pod's does before its agent is stopped.
-    let orphaned = session(0).await;
+    let mut doomed = application(&cluster).await;
     await_standing(&cluster, 1).await;
-    drop(orphaned);
+    doomed.kill().await.unwrap();
     await_standing(&cluster, 0).await;
     stop(0).await;
     let obedient = session(1).await;
@@ -229,7 +235,6 @@ async fn a_restore_misses_no_healthy_server_that_has_restarted_since_the_backup(
     assert_eq!(session.end().await, 204);
     cluster.server(0).stop().await;
     start_agent(&cluster).await;
-    // An agent takes no hold until the last one is off the record.
     assert_eq!(hold(&cluster, 0, "ana read ward/4").await.end().await, 204);
     await_missing(&cluster, &[]).await;
     lose_and_restore(&cluster).await;
