@@ -38,6 +38,11 @@ The successor asks once, and gives up if the agent is heard. To insist would tak
 
 A successor used to give the last agent the highest stint, which no living agent could undo. It now leaps 2³² ahead, which still undoes every late request. A node tells an agent whose stint the log has passed, and the agent leaps too.
 
+## What was run
+
+The outside checker's scene of restarts, which had shown the 188 removals, broke nothing in 2,485 receipts beside sessions. An agent in a namespace of its own was tried by hand: a killed application's session ended without an operator, and after the agent's crash the server was missing until the SDK had confirmed.
+What the register costs a hold was not measured.
+
 ## What it does not cover
 
 - A copy of the whole disk that boots while the original is silent cannot be told from a reboot. The original goes on record again when it is next heard.
