@@ -1,7 +1,7 @@
 //! What a cache does for its checks on a machine whose clock may stop (C10, C11, Q6).
 //!
 //! It tells the workers whom to ask for their own proofs. For a worker that cannot, because its
-//! datagrams are blocked or it is of release 0.3, it counts rounds, which its renewals confirm. If the
+//! datagrams are blocked, it counts rounds, which its renewals confirm. If the
 //! host offers its clock, it also reads that before anything is sent, and most checks then need neither.
 
 use std::sync::Arc;

@@ -354,7 +354,7 @@ impl Pace {
 
     /// Until when a cache gets no turn, however it asks. While most answers are outstanding, one that is
     /// late has to wait for its place, and for a long round if it `has_lapsed`. What it was sent is probably
-    /// still in a queue, which more would only lengthen. A cache of release 0.3 asks all the more often then.
+    /// still in a queue, which more would only lengthen.
     pub(crate) fn rests_until(&self, now: Moment, follower: &Follower, has_lapsed: bool) -> Moment {
         match self.is_crowd()
             && follower.unanswered.since().is_some_and(|due| now > due + HEARTBEAT)
