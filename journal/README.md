@@ -75,6 +75,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Waiting and neighbours](waiting-and-neighbours.md) | A check waits briefly for a lapsed lease, and can ask another server. | stands |
 | [Paused servers](paused-servers.md) | A guest also reads its host's clock, or else each check waits for a round trip. | stands |
 | [A worker that asks the nodes for itself](asking-the-nodes.md) | A model says what a check's own proof must be, and that a node must rule out a revert before it replies. | built, in [a worker's own proof](own-proofs.md) |
+| [Every start calls the roll](every-start-calls-the-roll.md) | Nothing that its predecessor has left excuses a cache from the roll call. | stands |
 | [A worker's own proof](own-proofs.md) | One datagram goes to each of a majority. A share of the checks guards against a flood. | stands |
 | [A proof beside a reverted node](ties.md) | Each node states its end of its links, so two replies show whatever revert a link would. | stands |
 | [Witnesses](witnesses.md) | A distant site without clocks asks two of its relays for the time, on the operator's word in their certificates. | stands |
@@ -100,6 +101,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | --- | --- | --- |
 | [The log's engine](log-engine.md) | Consensus is openraft, the files are raft-log, and the log is also in memory. | stands |
 | [Disk repair](disk-repair.md) | Every start repairs the disk from the other nodes before Raft runs. | stands |
+| [A lone node mends its files](lone-node-mending.md) | It checks all that its next start will read, and writes it anew from memory. | stands |
 | [Starting without an operator](unattended-recovery.md) | A node can finish its repair while another node is absent. | stands |
 | [Starting after a power cut](starting.md) | A node grants no lease until its state is loaded, so the loading was made quicker. | stands |
 | [Snapshots and idempotency keys](snapshots-and-keys.md) | A node that is catching up keeps its entries, and old keys live in files. | partly replaced by [a base and deltas](base-and-deltas.md) |
@@ -153,6 +155,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Scopes](scopes.md) | A server may hold only some stores. Nodes cut each entry into parts, and relays select them. | stands |
 | [Filters and links](filters.md) | A server plans a condition for the application's own query, and a check brings the links that live in its rows. | stands |
 | [One row for a filter](filters-one-row.md) | A filter's columns must be those of one row of the query, or it is an error. | stands |
+| [A filter in SQLAlchemy's options](filters-in-options.md) | Each use of the table in the compiled statement must have the filter, or the statement is refused. | stands |
 | [Holds in the SDKs](holds-in-the-sdks.md) | Each language has its own small client, and only the application's code confirms that a session has closed. | stands |
 | [One name](names.md) | A lock-out of `user:ana` also covers `ana`, and an ambiguous store name is an error. | stands |
 | [Reading files](reading-files.md) | Text is decoded in one way, CSV that needs a guess is refused, and an export marks its end. | stands |
@@ -166,6 +169,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [The HTTP API](http-front.md) | Clients use HTTP/2, and rights are judged in the log. | stands |
 | [Retry budgets](retry-budgets.md) | A client limits its writes in flight and its retries, so that it does not add to an overload. | stands |
 | [Holds](holds.md) | Each cache's tally of the sessions that a write closed travels ahead of its report, and only that write waits. | stands |
+| [Evidence of a session's end](evidence-of-a-sessions-end.md) | A session is open until it is confirmed, its process has exited, or its server is struck off. | stands |
 | [Servers that fall silent with a session open](missing-servers.md) | The log records each agent before its first hold, and keeps it until it reports or is struck off. | stands |
 | [Receipts](receipts.md) | Every node works out each write's receipt from the state before the write. | partly replaced by [verdicts](verdicts.md) |
 | [Cheaper receipts for bursts](cheaper-receipts.md) | A receipt asks once whether a set is empty, and allocates less. | stands |
@@ -186,6 +190,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [One person, several spellings](people.md) | Whatever denies one spelling of a provider's user denies all. | stands |
 | [Starved requests](starved-requests.md) | A large request is one entry once 10 of its plans are spoilt. | stands |
 | [Undoing a mistake, with a provider](undoing.md) | The directory follows the lines that root repeats. | partly replaced by [an undo is a skip](an-undo-is-a-skip.md) |
+| [A release judges by effect](a-release-judges-by-effect.md) | A release compares the restored state with the latest that the archive knows, and no longer the requests. | stands |
 | [An undo is a skip](an-undo-is-a-skip.md) | The archive is replayed twice, the second time without the mistake. The release reads in the trail what was left out. | stands |
 
 ## Security
@@ -216,7 +221,12 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [Upgrading a running fleet](rolling-upgrades.md) | The edition follows the cluster version, older servers stay admitted, and CI upgrades a real fleet of the last release. | stands |
 | [The guard](guard.md) | A proxy checks each piece after reading it, and holds only long exchanges. | stands |
 | [The guard's speed](guard-speed.md) | Connections share proofs. It serves 1.2 to 1.6 times as much as nginx with `auth_request`, where the aim was 2. | stands |
+| [A body that the application leaves unread](guard-unread-bodies.md) | The guard rejects a body that spells a request. | stands |
 | [Following PostgreSQL](following-postgresql.md) | A feed claims its source, compares at every start, and answers waits through the nodes. | stands |
+| [A wait is a verdict](a-wait-is-a-verdict.md) | A wait names its server inside the transaction, and fails on any doubt. | stands |
+| [Never going back](never-going-back.md) | A source keeps its place in the database's history. On a server that lacks it, the feed only takes access away. | stands |
+| [Offboarding beside a source](offboarding-beside-a-source.md) | The ledger notes the tuples that it takes, until their rows are gone. | stands |
+| [The parts of a transaction](parts-of-a-transaction.md) | What takes goes first, what gives last, and what may do either whole or by way of tombstones. | stands |
 
 ## Testing and measuring
 
@@ -234,6 +244,7 @@ Most pages were written before [the bugs in journal/bugs](bugs/README.md) were f
 | [One build](one-build.md) | All tests share one build of the dependencies. | stands |
 | [Pooling the tests](pooling-tests.md) | Builds and tests are jobs of one schedule, on separate cores, with committed seeds. | stands |
 | [Testing one area](testing-one-area.md) | An area runs its own slow tests, checkouts divide the cores, and a test runs twice only if that can differ. | stands |
+| [Fitting 8 cores](fitting-8-cores.md) | CI compiles less, runs tests twice as densely and computes in their gaps. The rest is a second command. | stands |
 | [Odd names](odd-names.md) | One random test holds lists and verdicts to plain checks, over guests, capitals and old names. | stands |
 | [Making overload visible](making-overload-visible.md) | The simulation's relays have finite CPU time, and the benchmark has stalls, lost cores and impatient clients. | stands |
 

@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 17 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 493 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 16 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 548 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
 
@@ -78,6 +78,10 @@ An acknowledged change, or its audit trail, was lost.
 | [After a skip, a provider's large request applied although its commit had refused it](skip_applies_a_providers_refused_commit.md) | mended |
 | [A snapshot that could not be decoded replaced a follower's good one](snapshot_is_published_before_it_is_read.md) | mended |
 | [A base that went bad under a running lone node stayed bad, and the next start found no state](bad_base_goes_unnoticed.md) | mended |
+| [A lone node lost its state to a bad file of idempotency keys](bad_key_file_loses_lone_node.md) | mended |
+| [A lone node lost its state to a bad record in its log](bad_old_record_loses_lone_node.md) | mended |
+| [A repeated rename undid a revocation of the hold](repeated_rename_undoes_revocation.md) | mended |
+| [The undo of a rename brought back a deleted tuple whose object the user was](undo_of_rename_revives_delegate.md) | mended |
 
 ## Stale answers
 
@@ -87,9 +91,9 @@ A check allowed what had been revoked, had expired, or was never so.
 | --- | --- |
 | [A server that old nodes fed was late to hear a new node](new_node_is_asked_late.md) | mended |
 | [The feed confirms commits to a table that it no longer follows](standby_confirms_past_a_replaced_table.md) | mended |
-| [A wait for a commit goes by another server's LSN](wait_goes_by_another_servers_lsn.md) | **open** |
+| [A wait for a commit goes by another server's LSN](wait_goes_by_another_servers_lsn.md) | mended |
 | [A feed with an older file took a source over](older_file_takes_a_source_over.md) | mended |
-| [A source's refused tuple kept its old expiry](refused_tuple_keeps_its_expiry.md) | **open** |
+| [A source's refused tuple kept its old expiry](refused_tuple_keeps_its_expiry.md) | mended |
 | [A detached partition kept its tuples](detached_partition_keeps_its_tuples.md) | mended |
 | [A cluster replaced one that was founded just after it, and a server went back to it](two_foundings_replace_each_other.md) | mended |
 | [After a restore or a forced `init` that was dated too early, servers followed old nodes that returned](misdated_history_lets_old_nodes_return.md) | mended |
@@ -140,6 +144,13 @@ A check allowed what had been revoked, had expired, or was never so.
 | [A server missed a revert that moved its clock forward](revert_that_moves_the_clock_is_missed.md) | mended |
 | [A session worked on after a verified receipt](session_works_on_after_its_receipt.md) | mended |
 | [A request's checks could miss a later write for up to 100 ms](shared_proof_outlasts_the_lease.md) | mended |
+| [The feed went back to a replaced primary, and undid a confirmed revocation](feed_returns_to_replaced_primary.md) | mended |
+| [A failover to a standby that lagged undid a confirmed revocation in silence](lagging_standby_grants_again.md) | mended |
+| [A deletion was missed if somebody published its table before it committed](published_by_hand_misses_a_deletion.md) | mended |
+| [A feed that had been replaced confirmed a deletion that was not in force](replaced_feed_confirms_a_deletion.md) | mended |
+| [A restarted agent skipped the roll call, and allowed what a restore had revoked](restarted_agent_misses_restore.md) | mended |
+| [A lambda in loader criteria gave everybody the first user's list](sqlalchemy_lambda_keeps_first_plan.md) | mended |
+| [A wait confirmed a commit that a crash had lost before it was flushed](wait_confirms_an_unflushed_commit.md) | mended |
 
 ## Security
 
@@ -191,6 +202,14 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [A logout token or a refresh token signed an administrator in](token_of_another_kind_signs_in.md) | mended |
 | [A token that was bound to a key, or signed with a key for encryption, signed an administrator in](bound_token_and_encryption_key_sign_in.md) | mended |
 | [The audit trail did not show an excuse](excuse_is_not_in_the_trail.md) | mended |
+| [A route with Flask's placeholder guarded nothing](flask_route_guards_nothing.md) | mended |
+| [A WebDAV copy through the guard overwrote another ward's file](guard_passes_copy_to_other_ward.md) | mended |
+| [A release that was practised on a rehearsal cleared the doubts of a real restore](practised_release_clears_real_doubts.md) | mended |
+| [A leaver's token worked again once her administrator's name was appointed as somebody else](reappointment_revives_a_leavers_token.md) | mended |
+| [An agent that restarted accepted a certificate that it had heard to be revoked](restarted_agent_forgets_a_revoked_relay.md) | mended |
+| [A restore ignored all that the archive had in a later history](restore_ignores_later_history.md) | mended |
+| [A revocation succeeded while a frozen server had not heard, if another of its name had](shared_name_hides_unheard_server.md) | mended |
+| [An unread body ran as a second request, under another name](unread_body_passes_the_guard.md) | mended |
 
 ## Wrong answers
 
@@ -381,6 +400,32 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [An undo let a leaver back in whose removal had been refused, or spelt otherwise](undo_revives_whom_a_refusal_left_in.md) | mended |
 | [As loader criteria, a filter missed one side of a self-join](loader_criteria_miss_an_alias.md) | mended |
 | [A receipt took rows on trust, and asked only the newest model who got in](receipt_trusts_rows_and_the_newest_model.md) | mended |
+| [`suspend` refused the name that `revoke-all` had advised suspending](advised_suspension_is_refused.md) | mended |
+| [`apply` took a request that was added to a left-out file for no edit](apply_misses_an_inserted_request.md) | mended |
+| [A wait succeeded although a bad row had left a nurse unbarred](bad_block_row_passes_a_wait.md) | mended |
+| [Forty refused rows took a sound block with them](bad_rows_take_a_block_with_them.md) | mended |
+| [A session was forgotten when its stream closed, although its process lived](closed_stream_hides_a_session.md) | mended |
+| [A reverted or copied server took holds without being on record](copied_server_hides_a_session.md) | mended |
+| [With a `*` in `synchronous_standby_names`, the feed stood in for a replica](feed_passes_for_a_standby.md) | mended |
+| [Breaking the glass wrote a tuple of a source](glass_writes_a_sources_tuple.md) | mended |
+| [A large transaction ended blocks before it ended the shifts that they blocked](large_transaction_lifts_a_bar_first.md) | mended |
+| [Somebody who may see nothing could list or update every row](loader_criteria_fail_open_for_nobody.md) | mended |
+| [Updates, deletions and some joins escaped a filter in loader criteria](loader_criteria_spare_updates.md) | mended |
+| [Sessions that had ended counted as unconfirmed after their agent had frozen](lost_confirmation_cries_wolf.md) | mended |
+| [A block in a new partition blocked nobody, and its wait succeeded](new_partition_blocks_nobody.md) | mended |
+| [The next holder of a deleted name got the access of the old rows](next_holder_inherits_the_rows.md) | mended |
+| [Node's example checked a second guard against the first one's store](node_middleware_asks_the_first_store.md) | mended |
+| [A suspended firm's offboarding was verified, and the feed let its members back in](offboarded_firm_returns_with_the_feed.md) | mended |
+| [After an offboarding, a new row gave nothing although its wait succeeded](offboarding_swallows_a_new_row.md) | mended |
+| [The feed's publication made the application's own deletions fail](publication_breaks_deletions.md) | mended |
+| [A deactivation passed for the repeat of a suspension](release_misses_covered_suspension.md) | mended |
+| [A release passed although a join to a suspended group was left out](release_misses_join_to_suspended_group.md) | mended |
+| [One later grant hid an offboarding from the release](release_misses_offboarding_before_grant.md) | mended |
+| [A repeated offboarding was verified, and the feed let her back in](repeated_offboarding_forgets_its_source.md) | mended |
+| [A restarted agent forgot open sessions, and their removals were verified](restarted_agent_forgets_sessions.md) | mended |
+| [A filter that had been used before was not turned to an alias](reused_filter_tests_another_alias.md) | mended |
+| [A scoped feed applied a transaction in halves, and a barred nurse read charts in between](scoped_feed_halves_a_transaction.md) | mended |
+| [A wait succeeded while a session that its commit had taken away was still open](wait_hides_open_session.md) | mended |
 
 ## Crashes and hangs
 
@@ -452,6 +497,9 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [A grant of a huge length made a cache panic](huge_lease_panics_a_cache.md) | mended |
 | [A node that was cut off from the leader left its writes waiting](cut_off_node_leaves_writes_waiting.md) | mended |
 | [A leader whose long packets were lost kept its term, and no write succeeded](leader_that_loses_long_packets_stays.md) | mended |
+| [One row that named a hidden group stopped a scoped feed for good](hidden_group_stops_the_feed.md) | mended |
+| [A refusal cost 7 times an answer, so refusing workers starved the caches that they waited for](refusals_starve_their_cache.md) | mended |
+| [When nodes thawed, every cache sealed its notice again, and a crowded machine refused](thaw_makes_every_cache_seal_again.md) | mended |
 
 ## Time and recovery
 
@@ -574,6 +622,12 @@ A promise about time or recovery was broken.
 | [On a full machine, a large request puts servers over 1 s behind](large_request_delays_expiries.md) | **open** |
 | [Of two feeds that start together, one can exit](feeds_race_for_the_publication.md) | **open** |
 | [A few changes make every member write, or fetch, the whole state again](state_is_rewritten_whole.md) | mended |
+| [The guard gave a 502 when the application had closed a kept link](closed_link_gets_a_502.md) | mended |
+| [A denied upload failed somebody else's next request](denied_upload_fails_next_request.md) | mended |
+| [The guard turned two kinds of request down without a cause](guard_fails_without_a_cause.md) | mended |
+| [Node's client counted its own delay against the node, and sent writes twice](node_client_counts_its_own_delay.md) | mended |
+| [A server that is renamed after a crash stays missing](renamed_server_stays_missing.md) | **open** |
+| [A write waited 1.7 s for a session whose agent had died](write_outwaits_a_dead_agents_session.md) | mended |
 
 ## Changed tests
 
@@ -615,6 +669,11 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [A receipt's timing](changed-tests/timing.md)
 - [Sources](changed-tests/sources.md)
 - [The rest of 0.4: a second reading](changed-tests/second-reading-of-0.4.md)
+- [Changed tests: the roll call, and evidence of a session's end](changed-tests/evidence.md)
+- [Changed tests: offboardings beside a source, and the parts of a transaction](changed-tests/offboardings-and-parts.md)
+- [Release 0.3's programs are no longer served](changed-tests/release-0.3-goes.md)
+- [The release that judges by effect](changed-tests/release-by-effect.md)
+- [Changed tests: waits and failovers](changed-tests/waits.md)
 
 ## Adding a page
 
