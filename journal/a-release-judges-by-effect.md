@@ -38,6 +38,13 @@ The notes of 0.4 are changes too, so a cluster that 0.4 holds needs no code of i
 
 [random.rs](../crates/node/src/replay/tests/random.rs) runs random histories on the real state machine and audit trail, with renames, reused names, roles, parents, expiries, blocks and bound groups. After a restore to a random position and a random part of the repeats, a release may pass only if no plain check is allowed that the old cluster denied, now or in some hours. After all the repeats it must pass. A second test undoes a rename, and asks the same of each person under her own name.
 
+Each runs 150 seeds, and both passed at once, so I made two mistakes on purpose, in one build. With a parent's bar always standing and no lookup by the provider's ids, the first failed at seed 19 and the second at seed 2, each on a check that had gained.
+
+## What I got wrong
+
+- I first took an offboarding whose own request gives something back for the removals that it had made. The old unit test showed that a repeat can give her something new. The release now lists what she holds.
+- I thought that a `leave` of `scim/deactivated` under any spelling ends a deactivation. It does only if that spelling is deactivated too. The old rule guessed at this, and the state knows.
+
 ## Cost
 
 - `restore --until` now raises a doubt for every later revocation that is not repeated. That is meant.
