@@ -226,6 +226,18 @@ impl Ledger {
         self.forget_compared();
     }
 
+    /// Ends every claim, after a request that began with `first` and could overrule the sources. A feed
+    /// that has compared would never learn what that has written.
+    pub fn void_claims(&mut self, first: Option<&Op<'_>>) {
+        if self.edition >= Edition::Fifth && !matches!(first, Some(Op::Source { .. })) {
+            let position = self.position();
+            for source in Arc::make_mut(&mut self.sources.0).values_mut() {
+                source.claim = position;
+                source.lsn = None;
+            }
+        }
+    }
+
     /// Whether `changes` are a feed's, under rules that let it do more than its scope would.
     pub(crate) fn are_feeds(&self, changes: &[Op<'_>]) -> bool {
         self.edition >= Edition::Fifth && matches!(changes.first(), Some(Op::Source { .. }))

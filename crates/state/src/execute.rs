@@ -389,6 +389,7 @@ impl State {
             self.ledger.follow_sources(request.changes.first());
             self.directory.follow(&request.changes, credential == Credential::Root, &self.ledger);
             if self.mode.held {
+                self.ledger.void_claims(request.changes.first());
                 self.directory.list_repeated_members(&request.changes, &self.ledger);
             } else {
                 self.ledger.forget_taken(&request.changes, position);

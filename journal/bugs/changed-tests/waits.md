@@ -10,6 +10,6 @@
 | `what_the_stream_does_not_tell_is_found_in_the_tables` | The new database's grant must be held back until it is accepted. Its wait for a lost LSN names the server. |
 | `a_source_owns_its_relations_and_needs_no_wider_right`, `a_transaction_applies_at_one_position_or_else_takes_before_it_gives` | Their waits without an LSN say `any_server`. |
 | `a_restored_cluster_is_brought_up_to_the_tables` | Its wait must fail until `unknown-servers` is struck off, as every removal is unverified until then. |
-| `a_request_under_an_older_claim_or_cursor_changes_nothing` | It also leaves a mark, which must outlast a claim and a restore. |
+| `a_request_under_an_older_claim_or_cursor_changes_nothing` | It also leaves a mark, which must outlast a claim and a restore. And a write that overrules the source must end its claim. |
 | `an_lsn_may_name_its_server` | It is `a_wait_names_its_server`, and a bare LSN is among the wrong texts. |
 | `test_a_wait_for_a_commit_ends_with_the_answer_of_its_feed` | Its waits name a server. Those that name none must be refused, and a gap must fail one. |

@@ -147,6 +147,9 @@ impl State {
         }
         if outcome == Ok(Outcome::Applied) {
             self.ledger.follow_sources(first.as_ref());
+            if self.mode.held {
+                self.ledger.void_claims(first.as_ref());
+            }
             let has_tuples =
                 matches!(conclusion.judgement, Judgement::Write { has_tuples: true, .. });
             let late =

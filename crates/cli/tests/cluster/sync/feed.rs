@@ -506,6 +506,9 @@ async fn a_request_under_an_older_claim_or_cursor_changes_nothing() {
     assert_eq!((source.claim, source.lsn), (new, Some(Lsn(0x30))));
     assert_eq!(source.mark.as_deref(), Some("here"), "it outlasts a claim, and is in a snapshot");
     send(vec![tuple("nurse", 0)]).await.expect("root repeats what a held restore has lost");
+    let overruled =
+        send(vec![advance(new, "0/40")]).await.expect_err("its feed must compare again");
+    assert!(overruled.contains("claimed by another feed"), "{overruled}");
     cluster.inforce("release").run().await.succeeded();
     send(vec![tuple("nurse", 0)]).await.unwrap_err();
     send(vec![json!({"op": "delete_store", "store": "ehr"})]).await.unwrap();
