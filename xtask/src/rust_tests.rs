@@ -69,7 +69,9 @@ pub(crate) fn gather(build: &str, directory: &str) -> Result<String> {
         if program.has_leases() {
             let name = program.executable.file_name().context("a program has a name")?;
             let copy = std::path::absolute(directory)?.join(name);
-            fs::copy(&program.executable, &copy)?;
+            if copy != program.executable {
+                fs::copy(&program.executable, &copy)?;
+            }
             message["executable"] = copy.to_string_lossy().into();
             list += &format!("{message}\n");
         }

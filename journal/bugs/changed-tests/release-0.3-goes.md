@@ -10,5 +10,5 @@ Release 0.5 speaks versions 13 and 14, so no member can be started at version 12
 | `a_filter_that_the_last_release_cannot_apply_waits_for_the_upgrade` | Its half for version 13 stays, as `a_filter_may_pick_emails_by_more_than_equality`. |
 | `the_cadence_crosses_a_link…` | Its half for version 12 is gone. |
 | `the_file_of_release_0_3_is_written_and_read` | It is only read now. The test also reads 0.4's file, whose records name version 12: raising the oldest version alone would have made an upgraded node ignore it. |
-| the index's tests of proofs | Their stand-in for an agent publishes a warrant, as every agent since 0.4 does. The one assertion about an agent that does not is gone. |
+| the index's tests of proofs | Their stand-in for an agent publishes a warrant, as every agent since 0.4 does. Without a warrant, no proof may now be shared at all. |
 | `one_checkpoint_is_due_when_the_state_reaches_a_disowned_relays_revocation` | Deleted with its special case. [A test on real processes](../restarted_agent_forgets_a_revoked_relay.md) holds what a user must see. |

@@ -77,3 +77,11 @@ The new code has two mistakes:
 ## Mutants
 
 Each of the 431 edits of the 412 mutants matches exactly once, as did the 429 of 0.4. None needed mending. None was run.
+
+## What was done about it
+
+- After a 409, the clerks of `every_confirmed_commit_is_in_force_through_faults` now wait again, and their rows are checked. No clerk leaves a commit unflushed.
+- `a_refused_tuple_does_not_keep_its_old_expiry` looks at the tuples first, and a region without a warrant has its assertion again.
+- The script of CI and a second packing are mended.
+- The second name of 0.4's last region does stay, but its memory does not: a region's pages are given back when it is closed, whatever names it has.
+- The other rows stand.

@@ -94,14 +94,19 @@ fn contacts(nodes: &[Node], round_trip: Duration) -> Contacts {
 
 /// A region at position 1, in which Ana may read the chart. No round is ever confirmed in it.
 fn guest(round_trip: Duration) -> (Writer, Reader, [Node; 3]) {
+    let guest = guest_without_warrant(round_trip);
+    let mut words = [0; Warrant::WORDS];
+    words[0] = u64::MAX;
+    guest.0.gate().set_warrant(Warrant::from_words(words));
+    guest
+}
+
+fn guest_without_warrant(round_trip: Duration) -> (Writer, Reader, [Node; 3]) {
     let mut writer = open_writer(None);
     writer.set_clock(&MachineClock::Untrusted);
     apply(&mut writer, &ana_reads_chart(true));
     let nodes = [1, 2, 3].map(Node::new);
     writer.gate().set_contacts(&contacts(&nodes, round_trip));
-    let mut words = [0; Warrant::WORDS];
-    words[0] = u64::MAX;
-    writer.gate().set_warrant(Warrant::from_words(words));
     let reader = writer.reader();
     (writer, reader, nodes)
 }
@@ -316,10 +321,10 @@ fn the_checks_of_a_request_share_a_proof_but_each_needs_a_running_lease() {
 /// The deadline only says that the cache is well, and writes no longer wait for it.
 #[test]
 fn a_check_shares_no_proof_once_the_lease_behind_the_deadline_has_ended() {
-    let (writer, reader, nodes) = guest(FAR);
+    let (writer, reader, nodes) = guest_without_warrant(FAR);
     let proof = reader.prove();
     nodes[..2].iter().for_each(|node| _ = node.answer(1));
-    assert!(reader.honours(&proof));
+    assert!(!reader.honours(&proof), "only a warrant says when the lease ends");
     for (until, outcome) in [(boottime() + FAR, Ok(true)), (boottime(), UNCONFIRMED)] {
         let mut words = [0; Warrant::WORDS];
         words[0] = until.0;
