@@ -12,18 +12,24 @@ pub(crate) const DEBUG: &str = "target/debug";
 /// Goes before a line of tests in another language, and gives them the binary of [`BINARIES`].
 pub(crate) const WITH_BINARY: &str = "export INFORCE_BINARY=\"$PWD/target/bin/inforce\";";
 
-/// Lets a build with a `--target-dir` of its own use what the others have compiled.
+/// Goes before a build with a `--target-dir` of its own, and names where the others keep their crates.
 pub(crate) const SHARED: &str = "CARGO_BUILD_BUILD_DIR=${CARGO_BUILD_BUILD_DIR:-$PWD/target}";
 
 /// With the whole workspace and an example chosen, programs share the tests' build of every crate.
 pub(crate) const AS_TESTS: &str = "--workspace --example burst";
 
-/// `inforce` with the features that ship. It is copied to `target/bin`, since `cargo test` puts its
-/// own in its place.
-pub(crate) const BINARIES: Stage = Stage::in_lane(DEBUG, "build inforce", || {
-    sh("cargo build --quiet -p inforce && install -D -t target/bin target/debug/inforce")
+/// The lane of `inforce` with the features that ship. With a directory of its own, it has the cores that
+/// the last and largest test program leaves idle.
+pub(crate) const SHIPPED: &str = "target/shipped";
+
+/// That `inforce`, in `target/bin`.
+pub(crate) const BINARIES: Stage = Stage::in_lane(SHIPPED, "build inforce", || {
+    sh(&format!(
+        "{SHARED}/shipped cargo build --quiet --target-dir {SHIPPED} -p inforce
+        install -D -t target/bin {SHIPPED}/debug/inforce"
+    ))
 })
-.cores(16);
+.cores(8);
 
 /// `inforce-lab`, in `target/bin`.
 pub(crate) const LAB: Stage = Stage::in_lane(DEBUG, "build inforce-lab", || {

@@ -4,7 +4,7 @@ use std::env::consts::ARCH;
 
 use anyhow::Result;
 
-use crate::builds::{DEBUG, SHARED, TESTS, ignored};
+use crate::builds::{SHARED, SHIPPED, TESTS, ignored};
 use crate::needs::{self, GO, IP, JAVA, NODE, Need, OPENSSL, ROOT};
 use crate::rust_tests::Selection;
 use crate::sdks::{self, MAVEN, RELEASE, SUITE};
@@ -50,12 +50,12 @@ const EMPTY: Stage = Stage::untimed("remove old packages", empty);
 
 /// For the tests it is of the everyday profile, and so shares all crates but the last with `inforce`.
 const STATIC: Stage =
-    Stage::in_lane(DEBUG, "build static binary", || static_binary("dev", "debug")).cores(6).needs(
-        &[Need::Machine {
+    Stage::in_lane(SHIPPED, "build static binary", || static_binary("dev", "debug"))
+        .cores(6)
+        .needs(&[Need::Machine {
             what: "Debian or Ubuntu, with libc6-dev and ca-certificates",
             probe: "dpkg-query --status libc6-dev ca-certificates",
-        }],
-    );
+        }]);
 
 const SERVER: Stage = Stage::untimed("build server packages", server)
     .needs(&[BILLS_NEED, Need::Debian { package: "umoci", programs: &["usr/bin/umoci"] }])
@@ -110,7 +110,7 @@ fn static_binary(profile: &str, directory: &str) -> Result<()> {
         "resolver=target/static/resolver-$(cksum <deploy/packages/resolver.c | cut -d' ' -f1).o
         mkdir -p target/static
         cc -O2 -fPIC -c -o $resolver deploy/packages/resolver.c
-        {SHARED} cargo rustc --quiet --profile {profile} --locked --target-dir target/static --package inforce \
+        {SHARED}/shipped cargo rustc --quiet --profile {profile} --locked --target-dir target/static --package inforce \
             --bin inforce -- -C strip=symbols -C target-feature=+crt-static -C link-arg=$PWD/$resolver
         install target/static/{directory}/inforce {BINARY}"
     ))

@@ -1,8 +1,10 @@
 //! What a stage is made of, and how it becomes jobs.
 
 use anyhow::Result;
+use rustix::process::setpriority_process;
 
 use crate::areas::Area;
+use crate::builds::DEBUG;
 use crate::jobs::{Job, Jobs, Name};
 use crate::needs::{self, Need};
 use crate::rust_tests::Selection;
@@ -160,6 +162,10 @@ impl Stage {
             Work::Tests(_) => Kind::Build { lane: name },
         };
         let work = move || {
+            if matches!(work, Work::Build { lane, .. } if lane != DEBUG) {
+                // That lane is the longest. This is the niceness of this job's thread, and what it starts.
+                _ = setpriority_process(None, 5);
+            }
             match work {
                 Work::Tests(selection) => return selection.jobs(name, area),
                 Work::Build { run, .. } | Work::Timed(run) | Work::Filler(run) => run()?,

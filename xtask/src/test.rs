@@ -83,9 +83,8 @@ pub(crate) fn announce(stages: &[Stage]) {
 
 pub(crate) fn run_stages(stages: &[Stage]) -> Result<()> {
     let mut jobs = Jobs::new()?;
-    // The first would otherwise replace the `inforce` that Rust tests are running. The second has enough
-    // crates to keep every core busy, and leaves the later builds little to do.
-    for build in [BINARIES, TESTS] {
+    // They take longest. The tests' build leaves the later ones of its lane little to do.
+    for build in [TESTS, BINARIES] {
         if stages.iter().any(|stage| stage.waits_for(&build)) {
             build.add_as_input(&mut jobs);
         }
