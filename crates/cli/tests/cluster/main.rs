@@ -34,6 +34,7 @@ mod holds;
 mod idempotency;
 mod import;
 mod in_force;
+mod known_issues;
 mod limits;
 mod local_users;
 mod lockouts;
