@@ -55,6 +55,7 @@ impl Supervisor {
         let mut handover = Handover::new(&self.config);
         if let Some(path) = self.config.layout.path() {
             handover.succeed(self.leave_for_predecessor(path).await?);
+            self.holds.inherit(path).await;
         }
         let seeds = self.config.seeds().await;
         let mut checkpoints = Checkpoints::open(self.config.data.as_deref(), seeds.clone()).await?;
@@ -145,14 +146,10 @@ impl Supervisor {
             lapses.wait_until(predecessor.lapse() + RESTART_WAIT);
         }
         let _watch = self.publish(&state, &end)?;
-        let lapse = handover.predecessor.take().map(|it| it.lapse());
+        handover.predecessor = None;
         let Self { config, progress, holds, .. } = self;
-        Driver::new(
-            Surroundings { config, progress, holds, checkpoints, handover, lapses },
-            state,
-            lapse,
-        )?
-        .run(&end)
+        let around = Surroundings { config, progress, holds, checkpoints, handover, lapses };
+        Driver::new(around, state)?.run(&end)
     }
 
     /// Frees the last region, and leaves time for somebody to remove data or to add memory.

@@ -1,15 +1,18 @@
 //! The tuples that a source's rows give. Each stands while any row gives it, until the latest of their ends.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::fmt;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use inforce_api::Timestamp;
+use inforce_api::{SourceRelations, Timestamp};
 use serde::Serialize;
 
 use crate::catalog::Layout;
+use crate::effect::Effect;
+use crate::gaps::BadRows;
 use crate::source::Source;
 
 /// The bad rows that are named in the log after one read of the tables, or one transaction.
@@ -56,6 +59,9 @@ pub(crate) struct End(i64);
 impl End {
     pub(crate) const NEVER: Self = Self(i64::MAX);
 
+    /// No row gives this. The tuple is to block, and not to grant, until it is next written or deleted.
+    pub(crate) const TOMBSTONE: Self = Self(i64::MAX - 1);
+
     pub(crate) fn at(time: Timestamp) -> Self {
         Self(time.as_millisecond())
     }
@@ -74,12 +80,29 @@ pub(crate) struct Changes {
     pub(crate) wanted: Vec<Wanted>,
     /// Those that are to stay, but to end sooner.
     pub(crate) shortened: HashSet<Key>,
+    /// And later.
+    pub(crate) lengthened: HashSet<Key>,
+    /// Those that the rows gave just so before. The store has each, unless an offboarding has taken it.
+    pub(crate) repeated: HashSet<Key>,
 }
 
 impl Changes {
     pub(crate) fn push(&mut self, key: Key, before: Option<End>, end: Option<End>) {
-        self.shortened.extend((end.is_some() && end < before).then(|| key.clone()));
+        match end.zip(before).map(|(end, before)| end.cmp(&before)) {
+            Some(Ordering::Less) => self.shortened.insert(key.clone()),
+            Some(Ordering::Greater) => self.lengthened.insert(key.clone()),
+            Some(Ordering::Equal) | None => false,
+        };
         self.wanted.push((key, end));
+    }
+
+    /// What one of them can do to access.
+    pub(crate) fn effect_of(&self, (key, end): &Wanted, relations: &SourceRelations) -> Effect {
+        // An offboarding leaves every block, so writing one again adds none.
+        if self.repeated.contains(key) {
+            return Effect::Gives;
+        }
+        Effect::of(relations, key, end.is_none() || self.shortened.contains(key))
     }
 }
 
@@ -147,7 +170,7 @@ pub(crate) struct Tuples {
     standing: HashMap<Key, Support>,
     /// Once changes are [tracked](Self::track), the end that each touched tuple had before.
     touched: Option<HashMap<Key, Option<End>>>,
-    pub(crate) bad_rows: u64,
+    pub(crate) bad_rows: BadRows,
     /// Those that nobody has been told of yet.
     pub(crate) unreported: Vec<BadRow>,
 }
@@ -163,10 +186,11 @@ impl Tuples {
                     self.standing.entry(key).and_modify(|it| it.add(end)).or_insert(new);
                 }
                 Err(cause) => {
-                    self.bad_rows += 1;
+                    let key = layout.key_of(values);
+                    self.bad_rows.add(table, &key, &cause);
                     let table = table.name.clone();
                     let cause = format!("{cause:#}");
-                    self.unreported.push(BadRow { table, key: layout.key_of(values), cause });
+                    self.unreported.push(BadRow { table, key, cause });
                 }
             }
         }
@@ -174,11 +198,9 @@ impl Tuples {
 
     /// The same for one that has gone.
     pub(crate) fn remove(&mut self, source: &Source, layout: &Layout, values: &[Option<&str>]) {
-        for (_, tuple) in source.tuples_of(layout, values) {
-            let Ok((key, end)) = tuple else {
-                self.bad_rows -= 1;
-                continue;
-            };
+        for (table, tuple) in source.tuples_of(layout, values) {
+            let forget = |cause| self.bad_rows.remove(table, &layout.key_of(values), &cause);
+            let Ok((key, end)) = tuple.map_err(forget) else { continue };
             self.touch(&key);
             let Entry::Occupied(mut support) = self.standing.entry(key) else {
                 unreachable!("only a row that was added is removed");
@@ -216,19 +238,26 @@ impl Tuples {
         self.touched = Some(HashMap::default());
     }
 
+    /// Each tuple whose end has changed since the changes were last taken, with the old end and the new.
+    pub(crate) fn shifts(&self) -> Vec<crate::course::Shift> {
+        let touched = self.touched.iter().flatten();
+        let shifts = touched.map(|(key, &before)| (key.clone(), before, self.end_of(key)));
+        shifts.filter(|(_, before, end)| before != end).collect()
+    }
+
     pub(crate) fn touched(&self) -> usize {
         self.touched.as_ref().map_or(0, HashMap::len)
     }
 
-    /// What the rows since the last call add up to.
+    /// What the rows since the last call add up to. That includes each tuple that is as it was, since
+    /// only the store knows whether it still has that.
     pub(crate) fn take_changes(&mut self) -> Changes {
         let touched = self.touched.as_mut().map(std::mem::take).unwrap_or_default();
         let mut changes = Changes::default();
         for (key, before) in touched {
             let end = self.end_of(&key);
-            if end != before {
-                changes.push(key, before, end);
-            }
+            changes.repeated.extend((end.is_some() && end == before).then(|| key.clone()));
+            changes.push(key, before, end);
         }
         changes
     }

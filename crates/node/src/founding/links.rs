@@ -59,14 +59,23 @@ impl Records {
                     return link.send(&self.save().await).await;
                 }
                 (RecordRequest::Holds(statement), _) if matches!(peer, Identity::Cache(_)) => {
-                    let reply = on_record::answer(writer, link.peer_certificate(), statement).await;
+                    let asker = link.peer_certificate();
+                    let reply = on_record::answer(writer, asker, link.version(), statement).await;
+                    return link.send(&reply).await;
+                }
+                (RecordRequest::HoldsUnlessHeard(it), _) if matches!(peer, Identity::Cache(_)) => {
+                    let asker = link.peer_certificate();
+                    let reply = on_record::answer_unless_heard(writer, asker, it).await;
                     return link.send(&reply).await;
                 }
                 (RecordRequest::OldSdk(_), _) if matches!(peer, Identity::Cache(_)) => {
                     return link.send(&true).await;
                 }
                 (
-                    RecordRequest::Carry(_) | RecordRequest::Holds(_) | RecordRequest::OldSdk(_),
+                    RecordRequest::Carry(_)
+                    | RecordRequest::Holds(_)
+                    | RecordRequest::HoldsUnlessHeard(_)
+                    | RecordRequest::OldSdk(_),
                     None,
                 )
                 | (_, Some(_)) => {
