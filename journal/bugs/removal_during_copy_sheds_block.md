@@ -7,6 +7,7 @@ Sam and Pat get no tombstone, and the safeguard does not refuse the `leave`. Onc
 If the chart is open already, the offboarding says `access_remains`, and still sheds the block.
 
 A restore brings it about with no haste on anybody's part. `apply` of a whole, unedited file of `--left-out` sends later offboardings straight after the binding, although they had come long after its copy. With 20,000 memberships, all 5 leavers read the chart, and with 5 memberships none did.
+In 0.4 a plain `release` then passed. Now that [it judges by effect](../a-release-judges-by-effect.md), it is refused, and lists the missing tombstones.
 
 **Cause, by reading.** Only the tuples that the copy has reached count.
 

@@ -141,7 +141,6 @@ async fn known_issue_the_undo_of_a_first_binding_sheds_the_blocks_of_later_leave
     scene.bind("h").await;
     scene.wait_for_copy().await;
     scene.open_chart().await;
-    scene.offboard_pat().await;
     scene.remove_sam().await;
     assert_eq!(scene.readers().await, [""; 0]);
     cluster.wait_for_archive().await;
@@ -150,6 +149,11 @@ async fn known_issue_the_undo_of_a_first_binding_sheds_the_blocks_of_later_leave
     cluster.restore_from(0, &format!("--replay --without {mistake}")).await.succeeded();
     cluster.wait_for_node(0).await.unwrap();
     scene.wait_for_copy().await;
-    let readers = scene.readers().await;
-    assert!(readers.is_empty(), "the undo has shed the block: {readers:?}");
+    let release = cluster.inforce("release").run().await;
+    if release.code == Some(0) {
+        let readers = scene.readers().await;
+        assert!(readers.is_empty(), "the undo has shed the block: {readers:?}");
+    } else {
+        release.ended(1, "sam");
+    }
 }
