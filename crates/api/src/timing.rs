@@ -41,7 +41,7 @@ pub struct Phases {
 /// A server or a relay that held a write up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WaitedFor {
-    /// The server. It is absent if the relay was late itself, or is of release 0.3 and names none.
+    /// The server. It is absent if the relay was late itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub server: Option<CacheName>,
     /// The relay, or the node that it runs in.

@@ -39,7 +39,7 @@ impl<Who> Late<Who> {
     }
 }
 
-/// May follow a relay's request or report, in the same frame. A node of release 0.3 does not read it.
+/// May follow a relay's request or report, in the same frame.
 pub type LateServers = ArrayVec<Late<CacheName>, { 2 * MOST_NAMED }>;
 
 /// Looks through one book.

@@ -52,7 +52,7 @@ pub(super) struct Note {
 /// What became of one entry. The answer to a submission is a list of these.
 pub(super) type Logged = Result<(Position, Bytes), Unlogged>;
 
-/// How long a submission waited for its turn. It follows that list, except from a node of release 0.3.
+/// How long a submission waited for its turn. It follows that list.
 pub(super) type Queued = Duration;
 
 /// Why an entry has no position. Each is the [`WriteError`](super::WriteError) of the same name.
