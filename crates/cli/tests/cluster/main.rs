@@ -42,6 +42,7 @@ mod migration;
 mod model;
 mod monitoring;
 mod oidc;
+mod open_bugs;
 mod openfga;
 mod other_spellings;
 mod outside;

@@ -6,6 +6,7 @@ mod faults;
 mod feed;
 mod newest;
 mod offboardings;
+mod open_bugs;
 mod parts;
 mod postgres;
 mod scene;
