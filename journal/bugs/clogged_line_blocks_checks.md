@@ -8,4 +8,4 @@ State: **open**.
 
 **Likely fix.** Count a lease as a sign of life only if its request is recent. The deadline then lapses, so that checks ask their neighbours or are refused, and `/readyz` fails. Limit both loops from the start of the check, too.
 
-**Test.** `known_issue_without_a_clock_a_check_waits_for_as_long_as_a_clogged_line_takes`. A gap of 100 ms between two leases ends a check early, so it makes many.
+**Test.** None, since it would depend on luck. We tried one that raised the delay to 2.1 s in steps of 25 ms, with datagrams blocked, and then made checks that may not wait until one was answered after more than 2 s. It showed the bug in 6 runs of 6, but took from 14 to 61 s on a crowded machine. A gap of 100 ms between two leases ends a check early, and any stall of 50 ms can make one. A single node, which leaves the cache no other relay to move to, did not help.

@@ -4,8 +4,8 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use inforce_api::{AuditQuery, Change, Grant, Timestamp, WriteRequest};
-use inforce_faults::{Datagrams, Flow};
-use inforce_protocol::{ClockSetting, MAX_LEASE, Position};
+use inforce_faults::Flow;
+use inforce_protocol::Position;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -277,38 +277,5 @@ async fn known_issue_a_handle_overrules_an_honest_neighbour_while_the_nodes_have
         own.thaw();
         let has_gone_back = has_denied && soon(async || worker.check(&ana).await == Allow).await;
         assert!(!has_gone_back, "the handle has gone back");
-    }
-}
-
-/// No lease lasts as long as this round trip, so a check that may not wait must be refused before its
-/// end. A stall ends a check early, and so many are made.
-#[tokio::test]
-#[should_panic(expected = "the check has waited for the whole round trip")]
-async fn known_issue_without_a_clock_a_check_waits_for_as_long_as_a_clogged_line_takes() {
-    const STEP: Duration = Duration::from_millis(25);
-    const STEPS: u32 = 84;
-    let cluster = Cluster::start_with(|config| {
-        config.servers = 1;
-        config.clock = Some(ClockSetting::None);
-        config.server.lease = None;
-        config.server.proxied = true;
-    })
-    .await;
-    cluster.network.set_datagrams(Datagrams::Blocked);
-    let server = cluster.server(0);
-    let mut worker = Worker::without_grace(&server.cache);
-    for _ in 0..4 {
-        cluster.network.heal();
-        assert_eq!(worker.check_waiting(&reader("ana")).await, Deny);
-        // A sudden delay would be a lapse.
-        for step in 1..=STEPS {
-            cluster.network.set_to(&server.name, Flow::Delayed(step * STEP));
-            sleep(2 * STEP).await;
-        }
-        let waits_it_out = async || {
-            let asked = Instant::now();
-            worker.check(&reader("ana")).await == Deny && asked.elapsed() > MAX_LEASE
-        };
-        assert!(!soon(waits_it_out).await, "the check has waited for the whole round trip");
     }
 }
