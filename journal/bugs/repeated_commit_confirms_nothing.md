@@ -8,4 +8,4 @@ State: mended in the manual, for programs that follow it.
 
 **Fix.** The manual has each transaction that opts in write a message into the log.
 
-**Test.** None in the project, since the rule is PostgreSQL's. The tester's scene passes with that statement.
+**Test.** `a_repeated_transaction_that_finds_no_row_waits_if_it_follows_the_manual`, which fails without that statement.

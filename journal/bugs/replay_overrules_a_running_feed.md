@@ -8,6 +8,6 @@ State: mended.
 
 **Fix.** From the fifth edition on, every request that a held cluster applies ends all claims, unless it is a feed's own. The feed then compares again. A staged request has only its first change at hand when it commits, so we do not ask whether it has touched a source.
 
-**Test.** `a_request_under_an_older_claim_or_cursor_changes_nothing`.
+**Test.** `a_running_feed_undoes_what_a_repeat_after_a_restore_writes_behind_its_back`, and two assertions in `a_request_under_an_older_claim_or_cursor_changes_nothing`.
 
 **Cost.** Such a feed starts again several times during an `apply`.

@@ -43,6 +43,7 @@ mod migration;
 mod model;
 mod monitoring;
 mod oidc;
+mod open_bugs;
 mod openfga;
 mod other_spellings;
 mod outside;

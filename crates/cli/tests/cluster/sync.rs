@@ -6,8 +6,10 @@ mod faults;
 mod feed;
 mod newest;
 mod offboardings;
+mod open_bugs;
 mod parts;
 mod postgres;
+mod repeats;
 mod scene;
 mod verdicts;
 
