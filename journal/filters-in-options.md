@@ -21,6 +21,24 @@ Three kinds of use are passed over: a filter's own subqueries, the copy of the p
 
 Two things never reach a compiler. `Query.update` and `Query.delete` drop their options, so those two methods are wrapped. A loader's `and_` is acted on later or never, so only the loaders that are known to heed it may have a filter.
 
+A subclass's own table counts too, unless it is joined by its key to its base's. A filter outside a subquery counts if no row of that subquery depends on another. An independent tester found [the first](bugs/loader_criteria_spare_a_subclass.md) and [the second](bugs/loader_criteria_refuse_sound_queries.md) missing.
+
+## Later loads
+
+A check of statements sees nothing of a load that has lost its option. That happens to a loader's `and_` [after a commit](bugs/commit_drops_a_loaders_filter.md), and to [criteria that do not propagate](bugs/loader_criteria_spare_a_secondary.md).
+
+| option | verdict |
+| --- | --- |
+| Refuse every filter in an `and_`, and all criteria that do not propagate. | It ends queries that were exact in 0.4. |
+| Find the `and_` again among the object's options. | An object that was in the session before has other options, and one that two paths reach has only one path. |
+| **Leave the filter with each object that the loader fills.** | Chosen for `and_`. |
+| Make all criteria propagate. | An application turns that off so that an old plan does not narrow a new one. |
+| **Propagate a demand, which adds no condition.** | Chosen for criteria. |
+
+We first wrapped only the lazy loader's method, and `lazyload` still leaked. A mapper binds that method when it is first used, which is usually before the first filter imports our code. So those are bound again.
+
+One case stays open. An object that was loaded before keeps its first options. If a later statement filters the second step of a path from it, and a commit drops the objects between, those are loaded again with no filter.
+
 ## Lambdas
 
 Looking up the stack for one of SQLAlchemy's lambdas catches a filter that is made inside one. It misses a filter that the lambda fetches from a context variable, so what the lambda returns is searched too. A filter there must be one that SQLAlchemy found in the closure, whose values it replaces. Both checks stay, because the first filter of a process is made before anything of ours is wrapped.
@@ -35,5 +53,5 @@ A lambda whose first call returns no filter at all, as for an administrator, is 
 
 ## What it costs
 
-One more compilation for each cached statement that has such an option. Some statements that were exact are now refused, since the proof is too simple for them. We know of one: an alias of a subclass with its own table, whose filter stands outside the subquery that reads the table. `flat=True` mends it.
+One more compilation for each cached statement that has such an option. Some statements that were exact are now refused, since the proof is too simple for them. One is raw SQL that uses the table's name for something else, as in `ORDER BY charts`.
 SQLAlchemy 2.0 leaves criteria out of more statements than 2.1, such as `any`, and so more are refused there.

@@ -1,5 +1,10 @@
 """A filter in SQLAlchemy's options or lambdas is exact for the statement that runs, or an error."""
 
+import gc
+import subprocess
+import sys
+from pathlib import Path
+
 import inforce
 import pytest
 import sqlalchemy as sa
@@ -19,6 +24,7 @@ class Ward(Base):
     __tablename__ = "wards"
     id = sa.Column(sa.Integer, primary_key=True)
     charts = orm.relationship("Chart", back_populates="ward")
+    notes = orm.relationship("Note", secondary="charts", viewonly=True)
 
 
 class Chart(Base):
@@ -30,6 +36,18 @@ class Chart(Base):
     others = orm.relationship(
         "Chart", primaryjoin=orm.remote(orm.foreign(id)) > id - 99, viewonly=True, uselist=True
     )
+
+
+class Lab(Chart):
+    __tablename__ = "labs"
+    id = orm.column_property(sa.Column(sa.ForeignKey("charts.id"), primary_key=True), Chart.id)
+    result = sa.Column(sa.String)
+
+
+class Archived(Base):
+    __tablename__ = "charts"
+    __table_args__ = ({"schema": "archive"},)
+    id = sa.Column(sa.Integer, primary_key=True)
 
 
 class Note(Base):
@@ -50,10 +68,13 @@ def cache():
 @pytest.fixture(params=[500, 0], ids=["cached", "uncached"])
 def engine(request):
     engine = sa.create_engine("sqlite://", query_cache_size=request.param)
+    with engine.connect() as connection:
+        connection.exec_driver_sql("ATTACH ':memory:' AS archive")
     Base.metadata.create_all(engine)
     with orm.Session(engine) as session, session.begin():
         session.add_all(Ward(id=it) for it in (1, 2, 3))
-        session.add_all(Chart(id=it, ward_id=it // 10) for it in CHARTS)
+        session.add_all(Lab(id=it, ward_id=it // 10) for it in CHARTS)
+        session.add_all(Archived(id=it) for it in CHARTS)
         session.add_all(Note(id=it, chart_id=it) for it in CHARTS)
     yield engine
     engine.dispose()
@@ -92,6 +113,49 @@ class User:
         wards = self.session.scalars(sa.select(Ward).options(*options)).unique()
         return [chart.id for ward in wards for chart in ward.charts]
 
+    def everywhere(self, **options):
+        @sa.event.listens_for(self.session, "do_orm_execute")
+        def add_criteria(execution):
+            criteria = self.criteria(include_aliases=True, **options)
+            execution.statement = execution.statement.options(criteria)
+
+        return self
+
+    def noted(self, load):
+        wards = self.ids(sa.select(Ward).options(load(Ward.notes))).unique()
+        return [note.chart_id for ward in wards for note in ward.notes]
+
+    def committed(self, load, is_known=False):
+        known = self.session.scalars(sa.select(Ward)).all() if is_known else []
+        query = sa.select(Ward).options(load(Ward.charts.and_(self.filter())))
+        wards = self.session.scalars(query).unique().all()
+        self.session.commit()
+        return [chart.id for ward in known or wards for chart in ward.charts]
+
+    def committed_notes(self, load):
+        query = sa.select(Note).options(load(Note.chart.and_(self.filter())))
+        notes = self.session.scalars(query).all()
+        self.session.commit()
+        return [note.chart.id for note in notes if note.chart]
+
+    def committed_path(self, load):
+        path = load(Ward.notes).options(load(Note.chart.and_(self.filter())))
+        wards = self.session.scalars(sa.select(Ward).options(path)).unique().all()
+        self.session.commit()
+        gc.collect()
+        return [note.chart.id for ward in wards for note in ward.notes if note.chart]
+
+    def rest_of_labs(self):
+        labs = self.ids(sa.select(Lab), include_aliases=True).all()
+        for lab in labs:
+            self.session.expire(lab, ["result"])
+        return [it.id for it in labs if it.result is None]
+
+    def outside(self, rows):
+        rows = rows.subquery()
+        query = sa.select(rows.c.id).join(Ward, Ward.id == rows.c.ward_id)
+        return self.ids(query.where(self.filter(rows.c)))
+
     def others(self, load):
         charts = self.ids(sa.select(Chart).options(load(Chart.others))).unique()
         return [other.id for chart in charts for other in chart.others]
@@ -104,6 +168,9 @@ class User:
 
 ALIAS = orm.aliased(Chart)
 TABLE = Chart.__table__
+TWIN = TABLE.alias()
+LABS = Lab.__table__
+ANY_KIND = orm.with_polymorphic(Chart, [Lab], aliased=True)
 IDS = sa.select(Chart.id)
 OF_WARDS = IDS.select_from(Ward)
 CHANGE = {"summary": "changed"}
@@ -169,6 +236,35 @@ EXACT = {
     "an update": lambda me: me.changed(sa.update(Chart).values(CHANGE)),
     "a filter in a subquery": by_its_chart,
     "a filter in a closure": in_a_closure,
+    "a subclass": lambda me: me.ids(sa.select(Lab.id), include_aliases=True),
+    "the rest of a subclass": User.rest_of_labs,
+    "subclasses in a subquery": lambda me: me.ids(sa.select(ANY_KIND.id), include_aliases=True),
+    "a filter outside a plain subquery": lambda me: me.outside(sa.select(TWIN)),
+    "another schema's table": lambda me: me.ids(sa.select(Archived.id).where(Archived.id.in_(IDS))),
+    "a constant": lambda me: me.ids(IDS.add_columns(sa.literal_column("'charts'"))),
+    "a constant in text": lambda me: me.ids(IDS.where(sa.text("'notes' <> 'charts'"))),
+    "a lazy load with criteria of its own": lambda me: me.everywhere(
+        propagate_to_loaders=False
+    ).loaded(),
+    **{
+        f"{it.__name__} of a subclass": lambda me, it=it: me.everywhere().loaded(
+            it(Ward.charts.of_type(Lab))
+        )
+        for it in HEEDING
+    },
+    **{f"{it.__name__} and a commit": lambda me, it=it: me.committed(it) for it in HEEDING},
+    **{
+        f"{it.__name__} for known objects, and a commit": lambda me, it=it: me.committed(it, True)
+        for it in HEEDING
+    },
+    **{
+        f"{it.__name__} of a path, and a commit": lambda me, it=it: me.committed_path(it)
+        for it in HEEDING
+    },
+    **{
+        f"{it.__name__} of one, and a commit": lambda me, it=it: me.committed_notes(it)
+        for it in HEEDING
+    },
     **{
         f"{it.__name__}": lambda me, it=it: me.loaded(it(Ward.charts), me.criteria())
         for it in HEEDING
@@ -210,6 +306,26 @@ REFUSED = {
     "a join that is spared": lambda me: me.loaded(
         orm.joinedload(Ward.charts), me.criteria(propagate_to_loaders=False)
     ),
+    "a lazy load that is spared": lambda me: me.loaded(me.criteria(propagate_to_loaders=False)),
+    "a subclass's table": lambda me: me.ids(sa.select(LABS.c.id)),
+    "a subclass's table, joined by another key": lambda me: me.ids(
+        sa.select(LABS.c.id, Chart.id).where(LABS.c.id == Chart.ward_id)
+    ),
+    "a subclass's update by key": lambda me: me.changed(
+        sa.update(Lab), [{"id": 30, "result": "changed"}]
+    ),
+    **{f"{it.__name__} through the table": lambda me, it=it: me.noted(it) for it in HEEDING},
+    "a filter outside a page": lambda me: me.outside(sa.select(TWIN).limit(3)),
+    "a filter outside a count": lambda me: me.outside(sa.select(TWIN, sa.func.count().over())),
+    "a filter outside a self-join": lambda me: me.outside(
+        sa.select(TWIN, TABLE.c.id.label("other")).where(TABLE.c.id > TWIN.c.id)
+    ),
+    "the usual schema by its name": lambda me: me.ids(
+        sa.select(sa.table("charts", sa.column("id"), schema="main").c.id)
+    ),
+    "a table in quotes": lambda me: me.ids(
+        sa.select(sa.column("id")).select_from(sa.text("'charts'"))
+    ),
     "immediateload": lambda me: me.loaded(orm.immediateload(Ward.charts.and_(me.filter()))),
     "contains_eager": lambda me: me.session.scalars(
         sa.select(Ward).join(Chart).options(orm.contains_eager(Ward.charts.and_(me.filter())))
@@ -248,6 +364,27 @@ def test_another_users_filter_does_not_stand_in_for_the_criteria(cache, engine):
         assert [*ana.ids(sa.select(ALIAS.id).where(ana.filter(ALIAS)))] == MAY_READ["ana"]
         with pytest.raises(inforce.BadArgument, match="another filter"):
             ana.ids(sa.select(ALIAS.id).where(ana.filter(ALIAS, "bo")))
+
+
+def test_the_first_filter_of_a_process_outlasts_a_commit():
+    """By then the mappers are in use, and have bound SQLAlchemy's own lazy loader."""
+    script = """
+from test_python_sql_options import *
+engine = sa.create_engine("sqlite://")
+Base.metadata.create_all(engine, [Ward.__table__, TABLE])
+with orm.Session(engine) as session:
+    session.add(Ward(id=1, charts=[Chart(id=10)]))
+    session.commit()
+    assert User(inforce.Fake().cache, "zed", session).committed(orm.lazyload) == []
+"""
+    subprocess.run([sys.executable, "-c", script], cwd=Path(__file__).parent, check=True)
+
+
+@pytest.mark.xfail(strict=True, reason="an object keeps the options that first loaded it")
+def test_a_path_from_an_object_that_was_loaded_before_keeps_its_filter(cache, engine):
+    with orm.Session(engine) as session:
+        known = session.scalars(sa.select(Ward)).all()
+        assert known and User(cache, "zed", session).committed_path(orm.selectinload) == []
 
 
 @pytest.mark.xfail(strict=True, reason="the lambda is never called again, so nothing of ours runs")

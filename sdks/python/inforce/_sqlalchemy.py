@@ -15,10 +15,12 @@ from inforce._errors import BadArgument
 from inforce._plan import IdType, Plan, Sql
 from inforce._sqlalchemy_criteria import guard_statements
 from inforce._sqlalchemy_lambdas import guard_lambdas, refuse_within_lambda
+from inforce._sqlalchemy_lazy import guard_lazy_loads
 from inforce._sqlalchemy_row import Named, OneRow, Part, Via
 
 guard_statements()
 guard_lambdas()
+guard_lazy_loads()
 
 DIALECTS: dict[str, Dialect] = {
     it: sa.make_url(f"{it}://").get_dialect()() for it in ("sqlite", "postgresql")

@@ -2,7 +2,8 @@
 
 SQLAlchemy applies an option where it sees fit, and leaves it out elsewhere without a word. So this
 asks nothing of the option, and reads what was compiled instead. Each FROM that is the table, or an
-alias of it, must have the filter in its WHERE, or in an ON that drops its rows.
+alias of it, must have the filter in its WHERE, or in an ON that drops its rows. So must a
+subclass's own table, unless it is joined to that of its base.
 
 The filter may never be compiled, so it cannot speak for itself, and the compiler is wrapped. That
 runs once for each cached statement, and does next to nothing unless an option holds a filter.
@@ -42,6 +43,8 @@ class _Level(NamedTuple):
 
     entry: dict[str, Any]
     is_outermost: bool
+    # If it is a subquery in a FROM: its alias, and the level that has that.
+    around: "tuple[Any, _Level] | None"
 
 
 class _Trial:
@@ -54,10 +57,12 @@ class _Trial:
         self.levels: list[_Level] = []
         self.texts: list[str] = []
         self.is_exempt = False
+        self.alias: Any = None
         trial: Any = type(compiler)(compiler.dialect, None, column_keys=compiler.column_keys)
         trial.stack = self.stack = _Stack(self)
         trial.statement = statement
         trial.visit_select = functools.partial(self._select, trial.visit_select)
+        trial.visit_textclause = functools.partial(self._clause, trial.visit_textclause)
         trial.post_process_text = functools.partial(self._text, trial.post_process_text)
         trial.escape_literal_column = functools.partial(self._text, trial.escape_literal_column)
         trial.process(statement)
@@ -65,12 +70,18 @@ class _Trial:
     def _select(self, visit: Callable[..., str], select: Any, **options: Any) -> str:
         was_exempt = self.is_exempt
         self.is_exempt |= "inforce_test" in options or _is_of_a_filter(select)
-        if len(self.stack) == 1 and "enclosing_alias" in options:
+        self.alias = options.get("enclosing_alias")
+        if len(self.stack) == 1 and self.alias is not None:
             known = _loaded_already(self.stack[0].get("compile_state"))
-            self.is_exempt |= options["enclosing_alias"].name in known
+            self.is_exempt |= self.alias.name in known
         text = visit(select, **options)
         self.is_exempt = was_exempt
         return text
+
+    def _clause(self, visit: Callable[..., str], clause: Any, **options: Any) -> str:
+        if options.get("asfrom") and not self.is_exempt:
+            self.texts.append(f"FROM {clause.text}")
+        return visit(clause, **options)
 
     def _text(self, visit: Callable[[str], str], text: str) -> str:
         self.texts += [] if self.is_exempt else [text]
@@ -82,8 +93,11 @@ class _Stack(list[dict[str, Any]]):
         self.trial = trial
 
     def append(self, entry: dict[str, Any]) -> None:
+        alias, self.trial.alias = self.trial.alias, None
         if not self.trial.is_exempt:
-            self.trial.levels.append(_Level(entry, not self))
+            outer = (it for it in self.trial.levels if self and it.entry is self[-1])
+            around = next(((alias, it) for it in outer if alias is not None), None)
+            self.trial.levels.append(_Level(entry, not self, around))
         super().append(entry)
 
 
@@ -106,18 +120,27 @@ def filters_in_options(statement: Any) -> Iterator[tuple[Any, OneRow]]:
 
 
 def _check(compiler: Any, statement: Any, filters: list[tuple[Any, OneRow]]) -> None:
+    if _is_rest_of_an_object(statement):
+        return
     trial = None
     for option, row in filters:
         if not isinstance(option, orm.util.LoaderCriteriaOption):
             _check_loader(option)
             continue
         trial = trial or _Trial(compiler, statement)
-        for table in _tables(option):
+        for table, subclass in _tables(option):
             if any(_mentions(it, table) for it in trial.texts):
                 _refuse(f"loader criteria cannot filter {table.name} in raw SQL: use plan.sql")
             for level in trial.levels:
-                for use in _uses(level, table):
-                    _demand(compiler, row, list(_filters_of(use, level.entry)), use)
+                for use in _uses(level, table, compiler):
+                    if subclass is None or not _is_joined_to_base(use, level.entry, subclass):
+                        _demand(compiler, row, list(_filters_of(use, level)), use)
+
+
+def _is_rest_of_an_object(statement: Any) -> bool:
+    """So SQLAlchemy reads the columns of a subclass, for an object that is loaded already."""
+    is_given = isinstance(statement, orm.FromStatement)
+    return is_given and bool(statement._compile_options._for_refresh_state)
 
 
 def _check_loader(step: Any) -> None:
@@ -127,19 +150,26 @@ def _check_loader(step: Any) -> None:
         _refuse("this loader ignores a filter in a relationship's and_: use selectinload")
 
 
-def _tables(option: Any) -> list[Any]:
-    """A subclass with a table of its own is read through a join to that of its base."""
-    mappers = set(option._all_mappers())
-    own = (it.local_table for it in mappers if it.concrete or it.inherits not in mappers)
-    return [it for one in own for it in one._from_objects if hasattr(it, "name")]
+def _tables(option: Any) -> Iterator[tuple[Any, Any]]:
+    """Each table of the criteria's classes, with its mapper if it only extends a base's rows."""
+    mappers = dict.fromkeys(option._all_mappers())
+    for mapper in mappers:
+        is_base = mapper.concrete or mapper.inherits not in mappers
+        if is_base or not mapper.single:
+            tables = (it for it in mapper.local_table._from_objects if hasattr(it, "name"))
+            yield from ((it, None if is_base else mapper) for it in tables)
 
 
 def _mentions(text: str, table: Any) -> bool:
-    """Before a dot, the name only qualifies a column."""
+    """Before a dot, the name only qualifies a column. In quotes it is a constant, unless the text
+    has a place for a table: SQLite takes 'charts' for one there.
+    """
+    if not re.search(r"\b(from|join|update|into|table)|\bin\s*'", text, re.IGNORECASE):
+        text = re.sub("'[^']*'", "", text)
     return bool(re.search(rf'\b{re.escape(table.name)}\b(?!"?\.)', text, re.IGNORECASE))
 
 
-def _uses(level: _Level, table: Any) -> Iterator[Any]:
+def _uses(level: _Level, table: Any, compiler: Any) -> Iterator[Any]:
     """The FROMs of one level that are `table`, under whatever alias."""
     statement = level.entry["selectable"]
     if isinstance(statement, sa.Insert):
@@ -148,12 +178,24 @@ def _uses(level: _Level, table: Any) -> Iterator[Any]:
     else:
         froms = [it for one in level.entry["asfrom_froms"] for it in one._from_objects]
     known = _loaded_already(level.entry.get("compile_state")) if level.is_outermost else set()
-    for use in froms:
-        inner: Any = use
-        while isinstance(inner, sa.Alias | sa.TableSample):
-            inner = inner.element
-        if getattr(inner, "name", None) == table.name and use.name not in known:
-            yield use
+    return (it for it in froms if _may_be(_source(it), table, compiler) and it.name not in known)
+
+
+def _may_be(source: Any, table: Any, compiler: Any) -> bool:
+    """Tables that one `MetaData` declares apart are two. Any other of that name may be the same."""
+    if getattr(source, "name", None) != table.name:
+        return False
+    if getattr(source, "metadata", None) is not getattr(table, "metadata", ()):
+        return True
+    usual = compiler.dialect.default_schema_name
+    return bool((source.schema or usual) == (table.schema or usual))
+
+
+def _source(use: Any) -> Any:
+    """The table or the `select` behind any aliases."""
+    while isinstance(use, sa.Alias | sa.TableSample | sa.Subquery):
+        use = use.element
+    return use
 
 
 def _loaded_already(state: Any) -> set[str]:
@@ -163,37 +205,90 @@ def _loaded_already(state: Any) -> set[str]:
     loaded = _names(it.selectable for it in state._entities if hasattr(it, "selectable"))
     if state.compile_options._for_refresh_state:
         return loaded
-    return _names(state.from_clauses) - loaded if len(state.current_path) > 0 else set()
+    steps = [it for it in state.current_path.path if isinstance(it, orm.RelationshipProperty)]
+    if not steps:
+        return set()
+    secondary = steps[-1].secondary
+    between = set() if secondary is None else {_source(it) for it in secondary._from_objects}
+    froms = (it for one in state.from_clauses for it in one._from_objects if hasattr(it, "name"))
+    return {it.name for it in froms if _source(it) not in between} - loaded
 
 
-def _filters_of(use: Any, entry: dict[str, Any]) -> Iterator[OneRow]:
-    """The filters that a row of `use` must pass."""
+def _conditions_of(use: Any, entry: dict[str, Any]) -> Iterator[Any]:
+    """Those that a row of `use` must pass at its own level."""
     conditions = [*getattr(entry["selectable"], "_where_criteria", ())]
     for join in {it for one in entry["asfrom_froms"] for it in one._from_objects}:
         if isinstance(join, sa.Join) and not join.full:
             dropped = _names([join.right] if join.isouter else [join])
             conditions += [join.onclause] if use.name in dropped else []
-    for condition in _parts(conditions, (operators.and_,)):
+    return _parts(conditions, (operators.and_,))
+
+
+def _is_joined_to_base(use: Any, entry: dict[str, Any], subclass: Any) -> bool:
+    """Then it has only the rows of that use of the base's table, which is checked by itself."""
+
+    def pair(condition: Any) -> set[Any]:
+        is_equation = getattr(condition, "operator", None) is operators.eq
+        sides = [condition.left, condition.right] if is_equation else []
+        columns = (it for it in sides if isinstance(it, sa.ColumnClause))
+        return {(_source(it.table), it.name) for it in columns}
+
+    own = [it for it in _conditions_of(use, entry) if _columns_of(use, [it])]
+    wanted = [pair(it) for it in _parts([subclass.inherit_condition], (operators.and_,))]
+    keys = [it for it in wanted if len(it) == 2]
+    return bool(keys) and all(it in map(pair, own) for it in keys)
+
+
+def _filters_of(use: Any, level: _Level) -> Iterator[OneRow]:
+    """The filters that a row of `use` must pass."""
+    return (row for row, _ in _tests_of(use, level))
+
+
+def _tests_of(use: Any, level: _Level) -> Iterator[tuple[OneRow, set[str]]]:
+    """Each such filter, with the names of those columns of `use` that say which row it tests."""
+    for condition in _conditions_of(use, level.entry):
         own = [*_parts([condition], (operators.and_, operators.or_, operators.inv))]
         own = [it for it in own if isinstance(it, OneRow)]
         for row in own:
             id, *columns = row.row
-            if use.name in _read_by([id, *(it for it in columns if isinstance(it, Via))]):
-                yield row
+            if names := _columns_of(use, [id, *(it for it in columns if isinstance(it, Via))]):
+                yield row, names
         # Criteria may have their filter in a subquery, as `Note.chart.has(…)` does.
-        if not own and use.name in _read_by([condition]):
-            yield from (it for it in rows_in(condition) if "for_loader_criteria" in it._annotations)
+        if not own and (names := _columns_of(use, [condition])):
+            rows = (it for it in rows_in(condition) if "for_loader_criteria" in it._annotations)
+            yield from ((it, names) for it in rows)
+    # A class with subclasses is often read through a subquery, and filtered outside that.
+    select = level.entry["selectable"]
+    if level.around and _passes_rows_on(select):
+        alias, outer = level.around
+        for row, names in _tests_of(alias, outer):
+            shown = ((it, alias.corresponding_column(it)) for it in select.selected_columns)
+            tested = [it for it, outside in shown if getattr(outside, "name", None) in names]
+            if inner := _columns_of(use, tested):
+                yield row, inner
 
 
-def _read_by(expressions: list[Any]) -> set[str]:
+def _passes_rows_on(select: Any) -> bool:
+    """Whether no row of its result depends on another."""
+    if not isinstance(select, sa.Select):
+        return False
+    columns = (it.element if isinstance(it, sa.Label) else it for it in select.selected_columns)
+    is_plain = all(isinstance(it, sa.ColumnClause) and not it.is_literal for it in columns)
+    is_merged = select._group_by_clauses or select._having_criteria or select._distinct
+    is_raw = select._prefixes or select._suffixes
+    return is_plain and not (is_merged or is_raw or select._has_row_limiting_clause)
+
+
+def _columns_of(use: Any, expressions: list[Any]) -> set[str]:
     parts = (it for one in expressions for it in visitors.iterate(one))
-    return _names(it for it in parts if isinstance(it, sa.ColumnClause))
+    return {it.name for it in parts if isinstance(it, sa.ColumnClause) and use.name in _names([it])}
 
 
 def _demand(compiler: Any, wanted: OneRow, found: list[OneRow], use: Any) -> None:
     """Other users run what is compiled, so whose a second filter is shows only at each run."""
+    name = _source(use).description
     if not found:
-        _refuse(f"the loader criteria do not reach a use of {_source(use)}: {REMEDY}")
+        _refuse(f"the loader criteria do not reach a use of {name}: {REMEDY}")
     if any(it.question._identifying_key == wanted.question._identifying_key for it in found):
         return
     construct = compiler.construct_params
@@ -207,14 +302,10 @@ def _demand(compiler: Any, wanted: OneRow, found: list[OneRow], use: Any) -> Non
             return (given[place] if given and place is not None else row.question).value
 
         if question(wanted) not in map(question, found):
-            _refuse(f"a use of {_source(use)} has another filter than the criteria's: {REMEDY}")
+            _refuse(f"a use of {name} has another filter than the criteria's: {REMEDY}")
         return construct(*arguments, **keywords)
 
     compiler.construct_params = construct_params
-
-
-def _source(use: Any) -> str:
-    return str(getattr(use, "element", use).description)
 
 
 def _noting(visit: Callable[..., str]) -> Callable[..., str]:
