@@ -10,4 +10,4 @@ State: mended.
 
 **Test.** `a_header_that_names_another_path_is_checked_or_refused`, in `sessions/guard/requests.rs`.
 
-**Cost.** A second check for such requests. Their hold is on their own path alone, so a receipt does not count them for a revocation of the other.
+**Cost.** A second check for such requests. At first [only their own path was held](revoked_destination_keeps_copying.md).

@@ -70,8 +70,8 @@ pub(crate) struct Connection {
 
 struct Held {
     permit: Arc<Permit>,
-    /// Empty while it is being taken, or if that has failed.
-    hold: OnceLock<Hold>,
+    /// One for each of its claims, as far as they have been taken.
+    holds: Mutex<Vec<Hold>>,
     revoked: CancellationToken,
 }
 
@@ -92,7 +92,7 @@ pub(crate) async fn serve(guard: Arc<Guard>, client: Side) {
     connection.links.wait().await;
     let held = connection.held.lock().take();
     // A check can see a write before the agent has revoked its holds, and a release would then go uncounted.
-    if let Some(held) = held.filter(|it| it.permit.was_denied() && it.hold.get().is_some()) {
+    if let Some(held) = held.filter(|it| it.permit.was_denied() && !it.holds.lock().is_empty()) {
         _ = timeout(REVOKED_WITHIN, held.revoked.cancelled()).await;
     }
 }
@@ -110,7 +110,7 @@ impl Connection {
             return Ok(());
         }
         let revoked = CancellationToken::new();
-        let held = Arc::new(Held { permit: Arc::clone(permit), hold: OnceLock::new(), revoked });
+        let held = Arc::new(Held { permit: Arc::clone(permit), holds: Mutex::default(), revoked });
         *self.held.lock() = Some(Arc::clone(&held));
         let unless_released = Arc::downgrade(&held);
         let cut = self.cut.clone();
@@ -122,7 +122,7 @@ impl Connection {
                 held.revoked.cancel();
             }
         };
-        permit.hold(on_revoked, move |hold| _ = held.hold.set(hold)).await
+        permit.hold(on_revoked, move |hold| held.holds.lock().push(hold)).await
     }
 
     pub(crate) fn is_held(&self) -> bool {

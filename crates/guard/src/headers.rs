@@ -21,8 +21,8 @@ const OF_ONE_HOP: [&str; 8] = [
     "upgrade",
 ];
 
-/// Some frameworks take these for the path.
-const OTHER_PATHS: [&str; 3] = ["path-info", "x-original-url", "x-rewrite-url"];
+/// Some servers and frameworks take these for the path, or for a start of it that they cut off.
+const OTHER_PATHS: [&str; 4] = ["path-info", "script-name", "x-original-url", "x-rewrite-url"];
 
 /// Stores of objects read the path in these, which need not begin with a slash.
 const SOURCES: [&str; 4] =

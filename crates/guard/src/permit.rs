@@ -23,7 +23,7 @@ const HOLDS_TAKEN_AT_ONCE: usize = 32;
 const CLOSE_WITHIN: Duration = Duration::from_secs(1);
 
 /// What a route demands of a request.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Claim {
     pub(crate) store: Option<String>,
     pub(crate) subject: String,
@@ -157,20 +157,24 @@ impl Permit {
         self.ended.get() == Some(&Rejection::Denied)
     }
 
-    /// Takes a hold and gives it to `keep`, even if this future has been dropped by then.
+    /// Takes a hold for each claim and gives it to `keep`, even if this future has been dropped by then.
     pub(crate) async fn hold(
         self: &Arc<Self>,
-        on_revoked: impl FnOnce(Rejection) + Send + 'static,
-        keep: impl FnOnce(Hold) + Send + 'static,
+        on_revoked: impl FnOnce(Rejection) + Clone + Send + 'static,
+        keep: impl Fn(Hold) + Send + 'static,
     ) -> Result<(), Rejection> {
-        let Some(claim) = self.claims.as_ref().map(|it| it.own.clone()) else { return Ok(()) };
+        let Some(Claims { own, other }) = &self.claims else { return Ok(()) };
+        let claims = [Some(own.clone()), other.clone().filter(|it| it != own)];
         let turn = Arc::clone(&self.judge.taking).acquire_owned().await;
         let judge = Arc::clone(&self.judge);
         let taken = spawn_blocking(move || {
             let _turn = turn;
             let terms = Terms { close_within: Some(CLOSE_WITHIN), ..Terms::default() };
-            let hold = judge.holds.hold(claim.question(), terms, |it| on_revoked(cause(&it)));
-            hold.map_err(|error| without_hold(&error))?.map(keep).ok_or(Rejection::Denied)
+            claims.iter().flatten().try_for_each(|claim| {
+                let on_revoked = on_revoked.clone();
+                let hold = judge.holds.hold(claim.question(), terms, |it| on_revoked(cause(&it)));
+                hold.map_err(|error| without_hold(&error))?.map(&keep).ok_or(Rejection::Denied)
+            })
         });
         taken.await.unwrap_or(Err(Rejection::Refused)).inspect_err(|&why| self.end(why))
     }

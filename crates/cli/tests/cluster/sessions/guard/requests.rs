@@ -1,11 +1,12 @@
 //! The application sees only requests that the guard has checked, and sound ones do not fail.
 
+use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use super::application::head;
-use super::{Guarded, run};
+use super::{Guarded, await_standing, counts, run, write};
 use crate::harness::{TIMEOUT, eventually};
 
 const SMUGGLED: &str = "DELETE /wards/5 HTTP/1.1\r\nX-User: chief\r\n\r\n";
@@ -14,7 +15,12 @@ const SMUGGLED: &str = "DELETE /wards/5 HTTP/1.1\r\nX-User: chief\r\n\r\n";
 #[tokio::test]
 async fn a_body_that_the_application_leaves_unread_is_no_second_request() {
     let guarded = Guarded::start("").await;
-    for body in [SMUGGLED.to_owned(), format!("{{}}\r\n\r\n{SMUGGLED}")] {
+    for body in [
+        SMUGGLED,
+        &format!("{{}}\r\n\r\n{SMUGGLED}"),
+        "GET x\r\n\r\nDELETE /wards/5 HTTP/1.1\r\n\r\n",
+        "{}\r\n\r\nDELETE /wards/5 HTTP/1.1\r\nHost: wards\rX-User: chief\r\n\r\n",
+    ] {
         let length = body.len();
         let headers = format!("X-User: ana|Connection: close|Content-Length: {length}|");
         let reply = guarded.send(&format!("POST /wards/4 HTTP/1.1|{headers}|{body}")).await;
@@ -26,6 +32,16 @@ async fn a_body_that_the_application_leaves_unread_is_no_second_request() {
     stream.write_all([long, SMUGGLED].concat().as_bytes()).await.unwrap();
     _ = timeout(TIMEOUT, stream.read_to_end(&mut Vec::new())).await.expect("the upload is cut");
     assert_eq!(*guarded.scene.requests.lock().unwrap(), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_note_that_begins_with_a_method_is_no_request() {
+    let guarded = Guarded::start("").await;
+    for note in ["Get help: call 112", "Upgrade to HTTP/2 on Monday", "get / set the pump's rate"] {
+        let headers = format!("X-User: ana|Connection: close|Content-Length: {}|", note.len());
+        let reply = guarded.send(&format!("PUT /wards/4 HTTP/1.1|{headers}|{note}")).await;
+        assert!(reply.starts_with("HTTP/1.1 200"), "{note}: {reply}");
+    }
 }
 
 /// Telling this from an upload that quotes a request would take the application's own parser.
@@ -72,6 +88,31 @@ async fn a_header_that_names_another_path_is_checked_or_refused() {
         );
     }
     assert_eq!(guarded.scene.requests.lock().unwrap().len(), 4);
+}
+
+#[tokio::test]
+async fn no_header_moves_the_start_of_the_path() {
+    let guarded = Guarded::start("").await;
+    let headers = "X-User: ana|SCRIPT_NAME: /wards/4|PATH_INFO: /wards/5|";
+    assert_eq!(guarded.status("GET /wards/4/wards/5", headers).await, 200);
+    let seen = guarded.scene.requests.lock().unwrap()[0].to_lowercase();
+    assert!(!seen.contains("script_name") && !seen.contains("path_info"), "{seen}");
+}
+
+#[tokio::test]
+async fn a_running_copy_is_cut_and_counted_when_its_destination_is_revoked() {
+    let guarded = Guarded::start("").await;
+    run(&guarded.cluster, &["grant ana write ward/5"]).await;
+    let mut stream = TcpStream::connect(guarded.address()).await.unwrap();
+    let copy = "COPY /wards/4/long-poll HTTP/1.1\r\nX-User: ana\r\nDestination: /wards/5/a\r\n\r\n";
+    stream.write_all(copy.as_bytes()).await.unwrap();
+    await_standing(&guarded.cluster, 2).await;
+
+    let revocation =
+        json!({"op": "revoke", "subject": "ana", "action": "write", "resource": "ward/5"});
+    let receipt = write(&guarded.cluster, 0, "moved", revocation).await;
+    assert_eq!(guarded.open_tcp_sockets(), 0);
+    assert_eq!(receipt["holds"], counts(1, 0));
 }
 
 /// The application answers one request on each connection, and closes that when the next comes.
