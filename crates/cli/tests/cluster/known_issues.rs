@@ -3,6 +3,8 @@
 mod operators_audit;
 mod operators_blocks;
 mod operators_commands;
+mod phantom_sessions;
+mod unheard_members;
 
 use std::time::Duration;
 
