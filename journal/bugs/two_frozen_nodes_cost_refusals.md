@@ -6,6 +6,6 @@ State: open. No test shows it: `verify` freezes two nodes of 5 under a small fle
 
 On one machine, with 1,200 servers in 3 distant sites, the benchmark's `node-site-frozen` [did not end in any of 3 runs](../runs/final-figures-0.4.md#distant-sites), with about 28 cores busy. Release 0.3 ended its one run, with waits of 37 s and 21% of the checks refused. Release 0.2's longest wait had been about 1 s.
 
-**Cause.** Unknown. We kept no logs of the runs on one machine, so the benchmark's own proxies may be at fault there.
+**Cause.** Unknown on separate machines. On one machine, an independent study traced it to [the seals after a thaw](thaw_makes_every_cache_seal_again.md) and [the cost of a refusal](refusals_starve_their_cache.md).
 
-**Fix.** None.
+**Fix.** Those two are mended. Seals are cheap on separate machines, so they do not explain the refusals there.
