@@ -18,7 +18,7 @@ The options below were weighed by reasoning, and only the chosen ones were built
 | The transaction's id, held against `pg_xact_status` | A promoted standby gives a lost id out again. |
 | **The server's start, asked inside the transaction, by a statement that raises `synchronous_commit` from `off`** | Chosen. A flushed commit is in that run's log for good, so the end of that log covers it. |
 
-The old form is still taken, since programs use it. It is sound unless the server has recovered in place. We first thought that a user without rights cannot see that: `backend_start` is hidden, and the other statistics are also reset by an ordinary start after a crash. But `pg_stat_recovery_prefetch` is reset when shared memory is made, which is before the postmaster notes its start. We also thought of refusing only the LSNs within `wal_buffers` of the recovery's end, but nothing keeps that place.
+The old form is still taken, since programs use it. It is sound unless the server has recovered in place. We first thought that a user without rights cannot see that: `backend_start` is hidden, and the other statistics are also reset by an ordinary start after a crash. But `pg_stat_recovery_prefetch` is reset when shared memory is made, which is before the postmaster notes its start. [A reset by hand moves that date too](bugs/reset_statistics_fail_every_wait.md), so the server must also have replayed its log. We also thought of refusing only the LSNs within `wal_buffers` of the recovery's end, but nothing keeps that place.
 
 The field is now `server`, and the nodes also read it under its old name. So an SDK of 0.4 can pass the new text.
 

@@ -38,6 +38,12 @@ If nothing is to be held back, the feed moves the mark by itself. It does not on
 
 An acceptance is an ordinary `advance_source` under the running feed's claim, with the mark that the feed has offered. So it needs no new right, command of the log or audit record. It names the server, which the dry run prints below the list. A digest of the list would be stricter, but on a busy database it would never match.
 
+## What a second tester broke
+
+We had thought that a diverged run need not touch the mark. But its removals are in force too, and [the replaced primary lacks them](bugs/replaced_primary_wins_a_diverged_feed.md). So such a run on a later timeline now records that timeline.
+
+The four signs miss [a disk that lacks only a migration](bugs/put_back_disk_grants_again.md). Moving the mark by itself is wrong for [a dump that is still being restored](bugs/restored_dump_grants_again.md). [A drop forgets the mark](bugs/drop_forgets_what_the_rows_may_give.md), and [a harmless failover can need an operator](bugs/harmless_failover_needs_an_operator.md). Those are open.
+
 ## Upgrades
 
 A mark needs version 14. A feed that starts before that writes none, and starts again once the version has risen. A source has no history to go by until its first mark.

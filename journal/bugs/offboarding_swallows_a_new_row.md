@@ -6,7 +6,7 @@ State: mended.
 
 **Cause.** The feed wrote only the tuples that differed from its own copy, which knew nothing of the offboarding.
 
-**Fix.** It writes every tuple that a row has come or gone for. An update that changes no mapped column touches none.
+**Fix.** It writes every tuple that a new row gives. An update that changes no mapped column touches none.
 
 **Test.** `a_new_row_gives_a_tuple_that_an_offboarding_has_taken`.
 

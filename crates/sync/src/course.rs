@@ -1,6 +1,6 @@
 //! Keeps a run from going back in its database's history.
 //!
-//! On a server that does not reach the source's mark, the run is *diverged*. It leaves the mark as it is,
+//! On a server that does not reach the source's mark, the run is *diverged*. It does not advance the mark,
 //! applies what only takes access away, and holds back the rest. That ends when an operator moves the mark
 //! to this server, or another host turns out to reach it.
 
@@ -64,9 +64,7 @@ impl Course {
         let mut course =
             Self { history, recorded, here, keeps_marks, held_back: None, awaited: None };
         match &course.recorded {
-            Some(mark) if !course.history.reaches(mark) => {
-                course.diverge(course.history.shares_timeline(mark), writer).await?;
-            }
+            Some(mark) if !course.history.reaches(mark) => course.diverge(writer).await?,
             Some(mark) => {
                 course.here.witness = mark.witness;
                 course.awaited = (mark.server != course.here.server).then_some(mark.witness);
@@ -76,12 +74,11 @@ impl Course {
         Ok(course)
     }
 
-    /// If it `is_ambiguous`, a later run may find no sign of that, so the mark is made to say so.
-    async fn diverge(&mut self, is_ambiguous: bool, writer: &mut Writer<'_>) -> Result<()> {
+    /// Where a later run might find no sign of that, the mark is amended to say so.
+    async fn diverge(&mut self, writer: &mut Writer<'_>) -> Result<()> {
         self.held_back = Some(HashMap::default());
         self.here.witness = Witness::default();
-        if let Some(mark) = self.recorded.as_mut().filter(|it| is_ambiguous && !it.is_ambiguous) {
-            mark.is_ambiguous = true;
+        if let Some(mark) = self.recorded.as_ref().and_then(|it| self.history.amended(it)) {
             writer.mark = Some(mark.spelled());
             writer.write(Changes::default(), Lsn(0)).await?;
             writer.mark = None;
@@ -114,7 +111,7 @@ impl Course {
     /// Takes a step from before the first write.
     pub(crate) async fn catch_up(&mut self, step: &Step, writer: &mut Writer<'_>) -> Result<()> {
         if self.awaited.take_if(|it| it.end <= step.end).is_some_and(|it| step.witness() != it) {
-            self.diverge(true, writer).await?;
+            self.diverge(writer).await?;
         }
         self.follow(step);
         Ok(())
@@ -229,6 +226,7 @@ impl Course {
                     && let Ok(other) = Primary::choose(&hosts, &slot, Some(&mark)).await
                 {
                     ensure!(!other.history.reaches(&mark), "another host has every commit");
+                    ensure!(!history.is_older(&other.history.end), "another host has replaced it");
                 }
             }
         })

@@ -16,7 +16,10 @@ use crate::wire::{ServerError, Wire};
 
 const SETTINGS: &str = "SELECT current_setting('server_version_num')::int, current_setting('wal_level'),
     (SELECT oid FROM pg_database WHERE datname = current_database()),
-    EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1::text::name AND database = current_database())";
+    EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = $1::text::name AND database = current_database()
+        AND wal_status <> 'lost' AND restart_lsn IS NOT NULL)";
+
+const NO_SERVER: &str = "none";
 
 /// Two standbys that are promoted can take the same number, so it goes with its beginning.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,7 +47,7 @@ pub(crate) struct Mark {
     pub(crate) witness: Witness,
     /// The state of the publication, which every transaction from before it had ended by then.
     pub(crate) publication: String,
-    /// A server with the same timeline has been found to lack it. That one soon looks like any other.
+    /// A server with its timeline has been found to lack it. That one soon looks like any other.
     pub(crate) is_ambiguous: bool,
 }
 
@@ -142,9 +145,18 @@ impl History {
         }
     }
 
-    /// Whether it may come to [reach](Self::reaches) `mark` by merely going on.
-    pub(crate) fn shares_timeline(&self, mark: &Mark) -> bool {
-        mark.system == self.end.system && mark.timeline == self.end.timeline
+    /// What must take the place of a `mark` that it lacks, before anything of it is put in force.
+    pub(crate) fn amended(&self, mark: &Mark) -> Option<Mark> {
+        let ambiguous = Mark { is_ambiguous: true, ..mark.clone() };
+        if mark.system != self.end.system {
+            None
+        } else if mark.timeline.number < self.end.timeline.number {
+            // The primary that it has replaced will lack what it takes away, even if that one still runs.
+            Some(Mark { timeline: self.end.timeline, server: NO_SERVER.to_owned(), ..ambiguous })
+        } else {
+            // It may come to reach the mark by merely going on.
+            (mark.timeline == self.end.timeline && !mark.is_ambiguous).then_some(ambiguous)
+        }
     }
 
     /// Whether a promotion has come between it and `mark`, so that it is a primary that was replaced.
@@ -174,16 +186,21 @@ pub(crate) struct Primary {
 }
 
 impl Primary {
-    /// The first of the hosts that reaches `mark`, or else the first that answers.
+    /// The first of the hosts that reaches `mark`, or else the first that no other has replaced.
     pub(crate) async fn choose(
         hosts: &[Database],
         slot: &str,
         mark: Option<&Mark>,
     ) -> Result<Self> {
-        let mut chosen = Err(anyhow!("the connection string names no host"));
+        let mut chosen: Result<Self> = Err(anyhow!("the connection string names no host"));
         for host in hosts {
             match Self::at(host, slot).await {
                 Ok(found) if mark.is_none_or(|it| found.history.reaches(it)) => return Ok(found),
+                Ok(found)
+                    if chosen.as_ref().is_ok_and(|it| it.history.is_older(&found.history.end)) =>
+                {
+                    chosen = Ok(found);
+                }
                 other if chosen.is_err() => chosen = other,
                 _ => {}
             }

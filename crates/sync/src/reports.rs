@@ -33,9 +33,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const FLUSH: &str = "SELECT pg_logical_emit_message(true, 'inforce', '')";
 
 /// A server that recovers from the crash of one process keeps its start, but makes its shared memory anew.
-/// This view dates that, from release 15 on.
-const HAS_RECOVERED: &str =
-    "SELECT stats_reset > pg_postmaster_start_time() FROM pg_stat_recovery_prefetch";
+/// This view dates that, from release 15 on. A reset of the statistics moves the date too, but replays no log.
+const HAS_RECOVERED: &str = "SELECT stats_reset > pg_postmaster_start_time()
+    AND pg_last_wal_replay_lsn() IS NOT NULL FROM pg_stat_recovery_prefetch";
 
 /// How far the feed has come, once it has compared the store with the tables.
 pub(crate) type Progress = Option<Reached>;

@@ -170,6 +170,8 @@ pub(crate) struct Tuples {
     standing: HashMap<Key, Support>,
     /// Once changes are [tracked](Self::track), the end that each touched tuple had before.
     touched: Option<HashMap<Key, Option<End>>>,
+    /// Those of them that a new row gives.
+    given: HashSet<Key>,
     pub(crate) bad_rows: BadRows,
     /// Those that nobody has been told of yet.
     pub(crate) unreported: Vec<BadRow>,
@@ -182,6 +184,7 @@ impl Tuples {
             match tuple {
                 Ok((key, end)) => {
                     self.touch(&key);
+                    self.given.extend(self.touched.is_some().then(|| key.clone()));
                     let new = Support { end, rows: 1, is_listed: false, earlier: None };
                     self.standing.entry(key).and_modify(|it| it.add(end)).or_insert(new);
                 }
@@ -249,14 +252,20 @@ impl Tuples {
         self.touched.as_ref().map_or(0, HashMap::len)
     }
 
-    /// What the rows since the last call add up to. That includes each tuple that is as it was, since
-    /// only the store knows whether it still has that.
+    /// What the rows since the last call add up to. That includes a tuple that is as it was if a new
+    /// row gives it, since only the store knows whether it still has that.
     pub(crate) fn take_changes(&mut self) -> Changes {
         let touched = self.touched.as_mut().map(std::mem::take).unwrap_or_default();
+        let given = std::mem::take(&mut self.given);
         let mut changes = Changes::default();
         for (key, before) in touched {
             let end = self.end_of(&key);
-            changes.repeated.extend((end.is_some() && end == before).then(|| key.clone()));
+            if end.is_some() && end == before {
+                if !given.contains(&key) {
+                    continue;
+                }
+                changes.repeated.insert(key.clone());
+            }
             changes.push(key, before, end);
         }
         changes

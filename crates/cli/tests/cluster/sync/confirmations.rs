@@ -231,9 +231,11 @@ async fn a_refused_tuple_does_not_keep_its_old_expiry() {
         UPDATE shifts SET ends = '2099-01-01Z' WHERE nurse = 'bo';
         UPDATE bans SET ends = CASE who WHEN 'cy' THEN '2099-01-01Z'::timestamptz ELSE '2001-01-01Z' END";
     scene.wait_after(shorten).await.ended(3, "which a row of bans gives");
+    let kept = ["user:cy blocked ward:4", "user:cy nurse ward:4"];
+    assert_eq!(scene.tuples().await, kept);
     eventually("all count", async || scene.metric("source_bad_rows").await == 4.0).await;
     feed.kill();
-    assert_eq!(scene.tuples().await, ["user:cy blocked ward:4", "user:cy nurse ward:4"]);
+    assert_eq!(scene.tuples().await, kept);
     cluster.inforce("model write ehr model.json").run().await.ended(0, "");
     let mut worker = Worker::in_store(&cluster.server(0).cache, "ehr");
     for user in ["user:ana", "user:cy"] {

@@ -35,6 +35,22 @@ fn fail_over(scene: &mut Scene, standby: Postgres) -> Postgres {
     std::mem::replace(&mut scene.database, standby)
 }
 
+/// Puts a `copy` of its disk in the place of the scene's database, whose log then goes on.
+async fn put_back(scene: &mut Scene, copy: Postgres) {
+    scene.database = copy;
+    scene.database.serve().await;
+    scene.write_file(&format!("{SHIFTS}{BLOCKS}"));
+    scene.database.run(GO_ON);
+}
+
+impl Scene {
+    /// Its feed must have ended.
+    pub(super) async fn drop_source(&self) {
+        let drop = async || self.cluster.inforce("source drop rota").run().await.code == Some(0);
+        eventually("it is dropped", drop).await;
+    }
+}
+
 pub(super) async fn lose_nothing(mut scene: Scene) {
     scene.database.run(ADD_BOTH);
     let standby = scene.database.standby().await;
@@ -147,4 +163,137 @@ async fn a_crash_needs_no_operator() {
     feed.start().unwrap();
     scene.wait_after("SELECT").await.succeeded();
     assert_eq!(scene.tuples().await, [ANA, BO]);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+async fn a_replaced_primary_does_not_undo_what_a_standby_that_lagged_has_taken_away() {
+    let mut scene = Scene::start(0).await;
+    scene.database.run(ADD_BOTH);
+    let standby = scene.database.standby().await;
+    let feed = feed_of_both(&scene, &standby).await;
+    standby.stop();
+    scene.wait_after(DISMISS_ANA).await.succeeded();
+    scene.database.stop();
+    standby.serve().await;
+    let old = fail_over(&mut scene, standby);
+    scene.wait_after("DELETE FROM shifts WHERE nurse = 'bo'").await.ended(3, "holds back");
+    assert_eq!(scene.tuples().await, [""; 0]);
+
+    // The old primary comes back, and is at first the only one.
+    feed.kill();
+    scene.database.stop();
+    old.serve().await;
+    let new = std::mem::replace(&mut scene.database, old);
+    feed.start().unwrap();
+    scene.wait_after("SELECT").await.ended(3, "holds back");
+    assert_eq!(scene.tuples().await, [""; 0]);
+
+    new.serve().await;
+    let _old = std::mem::replace(&mut scene.database, new);
+    logged(&feed, "another host has replaced it").await;
+    scene.wait_after("INSERT INTO blocks VALUES ('cy', 4)").await.ended(3, "holds back");
+    assert_eq!(scene.tuples().await, ["user:cy blocked ward:4"]);
+    assert!(scene.accept().await.contains("add user:ana"));
+    scene.wait_after("SELECT").await.succeeded();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+async fn a_disk_that_is_put_back_gives_nothing_once_its_slot_is_lost() {
+    let mut scene = Scene::start(0).await;
+    scene.database.run(ADD_BOTH);
+    let feed = scene.feed("one").await;
+    let copy = scene.database.copy().await;
+    scene.wait_after(DISMISS_ANA).await.succeeded();
+    feed.kill();
+    put_back(&mut scene, copy).await;
+    scene.database.run("ALTER SYSTEM SET max_slot_wal_keep_size = 0");
+    scene.database.run("SELECT pg_reload_conf()");
+    eventually("the slot is lost", async || {
+        scene.database.run("SELECT pg_switch_wal(); CHECKPOINT");
+        scene.database.run("SELECT wal_status FROM pg_replication_slots") == "lost"
+    })
+    .await;
+    scene.database.run("ALTER SYSTEM RESET max_slot_wal_keep_size");
+    scene.database.run("SELECT pg_reload_conf()");
+    feed.start().unwrap();
+    scene.wait_after("SELECT").await.ended(3, "holds back");
+    assert_eq!(scene.tuples().await, [BO]);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+#[should_panic(expected = "she is back")]
+async fn known_issue_a_disk_that_is_put_back_undoes_a_revocation_that_no_stream_had() {
+    let mut scene = Scene::start(0).await;
+    scene.database.run(ADD_BOTH);
+    let feed = scene.feed("one").await;
+    let copy = scene.database.copy().await;
+    let rewrite = "ALTER TABLE shifts ALTER nurse TYPE text USING nullif(nurse, 'ana')";
+    scene.wait_after(rewrite).await.succeeded();
+    assert_eq!(scene.tuples().await, [BO]);
+    feed.kill();
+    put_back(&mut scene, copy).await;
+    feed.start().unwrap();
+    scene.wait_after("SELECT").await;
+    assert!(scene.tuples().await == [BO], "she is back");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+#[should_panic(expected = "she is back")]
+async fn known_issue_a_dump_that_is_restored_beside_the_feed_undoes_a_revocation() {
+    let mut scene = Scene::start(0).await;
+    scene.database.run(ADD_BOTH);
+    let feed = scene.feed("one").await;
+    scene.wait_after(DISMISS_ANA).await.succeeded();
+    feed.kill();
+    scene.replace_database().await;
+    feed.start().unwrap();
+    scene.wait_after("SELECT").await;
+    scene.wait_after(ADD_BOTH).await;
+    assert!(!scene.tuples().await.iter().any(|it| it == ANA), "she is back");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+#[should_panic(expected = "she is back")]
+async fn known_issue_dropping_a_source_accepts_what_it_held_back() {
+    let mut scene = Scene::start(0).await;
+    scene.database.run(ADD_BOTH);
+    let feed = scene.feed("one").await;
+    let copy = scene.database.copy().await;
+    scene.wait_after(DISMISS_ANA).await.succeeded();
+    feed.kill();
+    put_back(&mut scene, copy).await;
+    feed.start().unwrap();
+    scene.wait_after("SELECT").await.ended(3, "holds back");
+    feed.kill();
+    scene.drop_source().await;
+    let _feed = scene.feed("two").await;
+    assert!(scene.tuples().await == [BO], "she is back");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+#[should_panic(expected = "it needs an operator")]
+async fn known_issue_a_standby_that_lags_behind_the_feeds_start_needs_an_operator() {
+    let mut scene = Scene::start(0).await;
+    let standby = scene.database.standby().await;
+    let feed = feed_of_both(&scene, &standby).await;
+    scene.wait_after(ADD_BOTH).await.succeeded();
+    standby.catch_up_with(&scene.database).await;
+    standby.stop();
+    feed.kill();
+    scene.database.run("CREATE TABLE notes ()");
+    feed.start().unwrap();
+    scene.wait_after("SELECT").await.succeeded();
+    feed.kill();
+    scene.database.stop();
+    standby.serve().await;
+    fail_over(&mut scene, standby);
+    scene.database.run("INSERT INTO shifts (nurse, ward) VALUES ('di', 4)");
+    feed.start().unwrap();
+    assert!(scene.wait_after("SELECT").await.code == Some(0), "it needs an operator");
 }

@@ -202,10 +202,13 @@ async fn confirm(
         let wait = CommitWait { source: "rota".parse().unwrap(), server };
         let waited = scene.cluster.client.wait_for_commit(&wait).await;
         if waited.as_ref().is_err_and(|it| it.kind() == Some(ProblemKind::Conflict)) {
-            // Only a server that has restarted may give that, and its sessions are gone.
-            session.batch_execute("SELECT").await?;
+            // Only a server that has restarted may give that. The commit was flushed, so it has survived.
+            assert!(session.batch_execute("SELECT").await.is_err(), "{waited:?}");
+            let wait = CommitWait { server: Some("any_server".parse().unwrap()), ..wait };
+            scene.cluster.client.wait_for_commit(&wait).await.unwrap();
+        } else {
+            waited.unwrap();
         }
-        waited.unwrap();
     }
     Ok(rows.iter().map(|it| (it.get(0), it.get::<_, i32>(1) as usize)).collect())
 }

@@ -153,3 +153,46 @@ async fn breaking_the_glass_writes_no_tuple_of_a_source() {
     assert!(ran.code != Some(0) && ran.stderr.contains("a source owns that relation"), "{ran:?}");
     assert!(scene.tuples().await.is_empty());
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+async fn the_deletion_of_one_row_of_two_does_not_undo_an_offboarding() {
+    let scene = Scene::start(0).await;
+    let _feed = scene.feed("one").await;
+    scene.commit(&format!("{ADD_ANA}; {ADD_ANA}")).await;
+    scene.cluster.inforce("revoke-all ana").run().await.ended(3, RETURNS);
+    scene.commit("DELETE FROM shifts WHERE id = 1").await;
+    assert_eq!(scene.tuples().await, [""; 0]);
+    scene.cluster.inforce("revoke-all ana").run().await.ended(3, RETURNS);
+    scene.commit("DELETE FROM shifts").await;
+    scene.cluster.inforce("revoke-all ana --allow-unknown").run().await.succeeded();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+#[should_panic(expected = "she is back")]
+async fn known_issue_an_earlier_expiry_undoes_an_offboarding() {
+    let scene = Scene::start(0).await;
+    let _feed = scene.feed("one").await;
+    let earlier = "INSERT INTO shifts (nurse, ward, ends) VALUES ('ana', 4, '2099-01-01Z')";
+    scene.commit(&format!("{ADD_ANA}; {earlier}")).await;
+    scene.cluster.inforce("revoke-all ana").run().await.ended(3, RETURNS);
+    scene.commit("DELETE FROM shifts WHERE ends IS NULL").await;
+    assert!(scene.tuples().await.is_empty(), "she is back");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+#[should_panic(expected = "the name has passed on")]
+async fn known_issue_a_name_passes_on_while_its_source_is_dropped() {
+    let scene = Scene::start(0).await;
+    let provider = scene.cluster.provider();
+    let ana = json!({"userName": "ana"});
+    let path = provider.create("Users", ana.clone()).await.0;
+    let feed = scene.feed("one").await;
+    scene.commit(ADD_ANA).await;
+    assert_eq!(provider.send(Method::DELETE, &path, Value::Null).await.0, 204);
+    feed.kill();
+    scene.drop_source().await;
+    assert!(provider.send(Method::POST, "Users", ana).await.0 != 201, "the name has passed on");
+}

@@ -182,3 +182,24 @@ async fn a_table_that_loses_its_key_is_taken_out_of_the_publication() {
     scene.wait_after("ALTER TABLE shifts ADD PRIMARY KEY (id)").await.succeeded();
     assert_eq!(scene.tuples().await, [""; 0]);
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+async fn a_reset_of_the_statistics_does_not_pass_for_a_crash() {
+    let scene = Scene::start(0).await;
+    scene.database.run("SELECT pg_stat_reset_shared('recovery_prefetch')");
+    let _feed = scene.feed("one").await;
+    scene.wait_after(ADD_ANA).await.succeeded();
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL: run `cargo xtask test sync`"]
+#[should_panic(expected = "it passes for a crash")]
+async fn known_issue_a_reset_of_the_statistics_passes_for_a_crash_after_a_recovery() {
+    let scene = Scene::start(0).await;
+    scene.database.crash().await;
+    scene.database.run("SELECT pg_stat_reset_shared('recovery_prefetch')");
+    let _feed = scene.feed("one").await;
+    let waited = scene.wait_after(ADD_ANA).await;
+    assert!(!waited.stderr.contains("has recovered from a crash"), "it passes for a crash");
+}
