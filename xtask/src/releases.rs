@@ -27,7 +27,7 @@ pub(crate) const LAST_RELEASE: Stage =
     Stage::in_lane(DEBUG, "build the last release", build).needs(&[HISTORY]).cores(6);
 
 pub(crate) const UPGRADE: Stage =
-    Stage::timed("verify-upgrade", upgrade).after(&[BINARIES, LAB, LAST_RELEASE]).places(14);
+    Stage::timed("verify-upgrade", upgrade).after(&[BINARIES, LAB, LAST_RELEASE]).in_quiet();
 
 /// It shares the tests' build directory, so that only the release's own crates are compiled. Their
 /// version number keeps them apart from today's.

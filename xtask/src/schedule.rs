@@ -169,7 +169,7 @@ impl Schedule {
         let taken: usize = running().map(weight).sum();
         let pool = self.share.saturating_sub(self.claimed_by_builds());
         let room = if pool >= SMALLEST_POOL { PLACES_OF_A_CORE * (pool - SPARE) } else { 0 };
-        let has_the_machine = taken == 0 && pool == self.share;
+        let has_the_machine = self.running().next().is_none() && pool == self.share;
         let (_, job) = if taken + weight(first) <= room || has_the_machine {
             first
         } else {
@@ -189,7 +189,11 @@ impl Schedule {
         let taken: usize = self.running().filter(is_filler).map(weight).sum();
         let pool = self.share.saturating_sub(self.claimed_by_builds());
         let has_room = pool >= SMALLEST_POOL && taken + weight(job) <= pool;
-        (has_room || (taken == 0 && pool == self.share)).then(|| self.start_in_pool(job, pool))
+        // A filler slows the other thread of its core, so none runs beside a test that wants all cores.
+        let wants_all = |job| weight(job) > PLACES_OF_A_CORE * pool;
+        let may_start = (has_room || (taken == 0 && pool == self.share))
+            && !self.running().any(|job| !is_filler(&job) && wants_all(job));
+        may_start.then(|| self.start_in_pool(job, pool))
     }
 
     fn start_in_pool(&mut self, job: usize, pool: usize) -> Step {
@@ -349,6 +353,16 @@ mod tests {
         assert_eq!(after(&mut it, &[]), [start(0, 0..8)]);
         assert_eq!(after(&mut it, &[0]), [start(4, 0..8), start(2, 0..8)]);
         assert_eq!(after(&mut it, &[2]), [start(1, 0..8), start(3, 0..8)]);
+    }
+
+    #[test]
+    fn no_filler_runs_beside_a_test_that_needs_the_whole_machine() {
+        let filler = || Claim { kind: Kind::Filler, weight: 8, after: vec![] };
+        let mut it = schedule(8, [test(0, 1, &[]), test(1, 20, &[]), filler(), filler()]);
+        assert_eq!(after(&mut it, &[]), [start(0, 0..8), start(2, 0..8)]);
+        assert_eq!(after(&mut it, &[0]), []);
+        assert_eq!(after(&mut it, &[2]), [start(1, 0..8)]);
+        assert_eq!(after(&mut it, &[1]), [start(3, 0..8)]);
     }
 
     #[test]
