@@ -31,7 +31,7 @@ The notes of 0.4 are changes too, so a cluster that 0.4 holds needs no code of i
 ## What stays outside the comparison
 
 - The lost time after the archive's end has no state. The rule for removals that a lost rename may have misled stays, in [lost.rs](../crates/node/src/release/lost.rs).
-- Administrators, tokens and certificates are compared as before.
+- Rights and certificates are compared as before. I first left tokens and administrators' lock-outs outside too, which [was wrong](bugs/release_misses_administrators.md).
 - A restore without `--replay` does not read the archive. That is also the way past an entry that crashes the replay.
 
 ## The test

@@ -17,6 +17,7 @@ mod lost;
 mod names;
 mod owed;
 mod review;
+mod standing;
 
 use inforce_api::{AuditEntry, Change, RequestId};
 use inforce_ledger::Op;

@@ -3,6 +3,7 @@
 //! The result is another backup. So the new cluster never holds the older state, and no cache can
 //! answer from it.
 
+mod forks;
 #[cfg(test)]
 mod tests;
 mod undoing;
@@ -376,6 +377,7 @@ impl Replay {
         let stamp = Stamp { run_id: 0, unix_ms: WallClock::local_ms(), lead_ms: 0, steady_ms: 0 };
         self.apply(&self.next(Body::Proposed { stamp, command }))?;
         self.state.add_former_names(former_names, self.term)?;
+        owed.compare_administrators(&self.state);
         for note in owed.into_notes(doubts) {
             self.record_unapplied(note, noted_ms)?;
         }

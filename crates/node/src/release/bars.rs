@@ -85,6 +85,9 @@ impl Facts {
             }),
             Supply { store, relation } => self.is_supplied(store, relation) != Some(false),
             Unsupply { store, relation } => self.is_supplied(store, relation) != Some(true),
+            AddPeople { users } => {
+                users.iter().all(|it| self.is_person(it) || !self.denies_a_spelling_of(it))
+            }
             _ => true,
         }
     }
@@ -133,6 +136,9 @@ impl Facts {
             Unsupply { store, relation } if self.is_supplied(&store, &relation)? => {
                 Some(Supply { store, relation })
             }
+            AddPeople { users } => {
+                users.iter().any(|it| self.denies_a_spelling_of(it)).then_some(AddPeople { users })
+            }
             key => self.upholds(&key).then_some(key),
         }
     }
@@ -140,6 +146,23 @@ impl Facts {
     /// Whether leaving `group` could let somebody in.
     pub(super) fn may_keep_out(&self, group: &str) -> bool {
         self.ledger.locks_out(group) || self.ledger.has_bound_stores()
+    }
+
+    /// Under that name, or as any user whom she is or may be.
+    pub(super) fn locks_out_administrator(&self, name: &str) -> bool {
+        self.directory.locks_out(name, |it| self.ledger.locks_out(it))
+    }
+
+    /// Whether a lock-out or a block would reach further for `name` being a person's.
+    fn denies_a_spelling_of(&self, name: &Name) -> bool {
+        self.ledger.other_spellings(name).chain([name.clone()]).any(|it| {
+            let is_blocked =
+                |group: Name| !self.ledger.tombstones_for_leaving(&group)(&it).is_empty();
+            self.ledger.locks_out(&it)
+                || self.pin.tuples_of(&it).any(|tuple| tuple.can_deny)
+                || self.pin.tombstones_of(&it).next().is_some()
+                || self.ledger.groups_of(&it).any(is_blocked)
+        })
     }
 
     fn upholds_tuple(&self, bar: &Change) -> bool {
@@ -196,9 +219,13 @@ impl Facts {
     }
 
     /// A user whose creation root has repeated becomes a person with the release.
+    fn is_person(&self, name: &str) -> bool {
+        self.ledger.is_person(name) || self.directory.has_subject(name)
+    }
+
     fn in_any_spelling(&self, name: &str, holds: impl Fn(&str) -> bool) -> bool {
-        let is_person = || self.ledger.is_person(name) || self.directory.has_subject(name);
-        holds(name) || (is_person() && self.ledger.other_spellings(name).any(|it| holds(&it)))
+        holds(name)
+            || (self.is_person(name) && self.ledger.other_spellings(name).any(|it| holds(&it)))
     }
 
     /// Whether `subject` is in `group`, or has what stands in for that after an offboarding.
@@ -232,11 +259,13 @@ impl Facts {
     }
 }
 
-/// The holder of what `bar` removes, if it removes one fact.
+/// The holder of what `bar` removes, if it removes one fact that `revoke_all` would take too.
 pub(super) fn holder_of_removal(bar: &Change) -> Option<String> {
     match bar {
         Change::Revoke { subject, .. } | Change::Leave { subject, .. } => Some(subject.to_string()),
-        Change::DeleteTuple { .. } => subjects_in(bar).into_iter().next(),
+        Change::DeleteTuple { .. } if !tuple_in(bar)?.is_wildcard() => {
+            subjects_in(bar).into_iter().next()
+        }
         _ => None,
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use inforce_api::{Administration, Change, Problem, ProblemKind, Rights, RightsChange};
+use inforce_api::{Administration, Change, Name, Problem, ProblemKind, Rights, RightsChange};
 use inforce_protocol::CertificateId;
 use inforce_rights::Administrators;
 use inforce_state::State;
@@ -15,7 +15,7 @@ use super::names::subject_of;
 /// The lock-outs of the hold that one refusal spells out.
 const MAX_LINES: usize = 100;
 
-/// The doubts that one refusal spells out, and the characters of each. A refusal is cut at 2 KiB.
+/// The doubts that one refusal spells out, and the characters of each that is only words.
 const MAX_NAMED: usize = 6;
 const MAX_CHARACTERS: usize = 250;
 
@@ -30,13 +30,15 @@ pub(crate) struct Findings {
     /// Its other bars that do not.
     others: BTreeSet<String>,
     pub(super) acts: Vec<String>,
+    /// Those whom the latest state locks out, and this one does not.
+    pub(super) administrators: BTreeSet<Name>,
     /// What the restore has said, and what no state can show.
     pub(super) stated: Vec<String>,
 }
 
 /// What the acts of a restore are compared with.
 pub(super) struct Authority {
-    administrators: Arc<Administrators>,
+    pub(super) administrators: Arc<Administrators>,
     revoked_certificates: Vec<CertificateId>,
 }
 
@@ -53,7 +55,10 @@ impl Findings {
     /// Refuses a release, unless nothing is left in its way.
     pub(crate) fn admit_release(&self, accepts_doubts: bool) -> Result<(), Problem> {
         let why = self.of_lifted().or_else(|| self.of_doubts().filter(|_| !accepts_doubts));
-        why.map_or(Ok(()), |why| Err(Problem::new(ProblemKind::Conflict, why)))
+        // A new problem cuts its detail, and nobody could apply a change that was cut.
+        why.map_or(Ok(()), |detail| {
+            Err(Problem { detail, ..Problem::new(ProblemKind::Conflict, "") })
+        })
     }
 
     fn of_lifted(&self) -> Option<String> {
@@ -74,9 +79,16 @@ impl Findings {
         });
         let undone = self.undone.iter().map(|it| format!("a later change has undone {it}"));
         let others = self.others.iter().map(|it| format!("the old cluster was stricter by {it}"));
-        let stated = self.stated.iter().cloned();
-        let mut doubts = acts.chain(lockouts).chain(undone).chain(stated).chain(others);
-        let named = Vec::from_iter(doubts.by_ref().take(MAX_NAMED).map(|it| shortened(&it)));
+        let administrators = self.administrators.iter().map(|it| {
+            format!(
+                "the old cluster had locked out the administrator {it}: repeat what did that, or \
+                 dismiss them"
+            )
+        });
+        let stated = self.stated.iter().map(|it| shortened(it));
+        let mut doubts =
+            acts.chain(lockouts).chain(administrators).chain(undone).chain(stated).chain(others);
+        let named = Vec::from_iter(doubts.by_ref().take(MAX_NAMED));
         named.first()?;
         let more = match doubts.count() {
             0 => String::new(),

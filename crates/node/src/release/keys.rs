@@ -97,6 +97,7 @@ impl Facts {
             (FactKind::Supplied, [store, relation]) => {
                 id(store).map(|store| Unsupply { store, relation: relation.clone() })
             }
+            (FactKind::Person, [user]) => Some(AddPeople { users: vec![user.clone()] }),
             _ => None,
         };
         Vec::from_iter(key)

@@ -12,6 +12,7 @@ use inforce_state::State;
 use super::Owed;
 use super::bars::{Facts, holder_of_removal};
 use super::names::{Renames, subject_of, subjects_in, under_all_names};
+use super::standing::Standing;
 
 /// Follows the later requests, the oldest first.
 pub(crate) struct Latest<'a> {
@@ -20,12 +21,16 @@ pub(crate) struct Latest<'a> {
     renames: &'a Renames,
     /// By their keys.
     bars: HashMap<Change, Change>,
+    /// Until the first request, from which on it is owed.
+    standing: Option<Standing>,
     owed: Owed,
 }
 
 impl<'a> Latest<'a> {
     pub(crate) fn of(state: &State, renames: &'a Renames) -> Self {
-        Self { facts: Facts::of(state), renames, bars: HashMap::new(), owed: Owed::default() }
+        let facts = Facts::of(state);
+        let standing = Some(Standing::of(state, &facts));
+        Self { facts, renames, bars: HashMap::new(), standing, owed: Owed::default() }
     }
 
     /// Takes note of what the next request has asked for, and of what it has done.
@@ -34,6 +39,7 @@ impl<'a> Latest<'a> {
         if entry.actor.as_str() == EXPIRY_ACTOR {
             return;
         }
+        self.owed.standings.extend(self.standing.take());
         entry.administration.iter().for_each(|it| self.owed.acts.follow(it));
         if entry.effects_omitted > 0 {
             let doubt = format!("the request at {} did more than can be compared", entry.position);

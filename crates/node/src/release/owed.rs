@@ -15,9 +15,13 @@ use super::bars::Facts;
 use super::doubts::shortened;
 use super::line_of;
 use super::names::under_all_names;
+use super::standing::Standing;
 
 /// The id of each entry in which a restore notes something for the release.
 const NOTE: &str = "noted-by-restore";
+
+/// The reason of such an entry whose suspensions stand for administrators, who may be locked out in any way.
+pub(super) const ADMINISTRATORS: &str = "the old cluster had locked these administrators out";
 
 /// The changes in one such entry.
 const CHANGES_A_NOTE: usize = 10_000;
@@ -29,6 +33,8 @@ pub struct Owed {
     /// Which of the provider's users and groups have the names in those, as [`Naming`]s.
     pub(super) namings: HashSet<Change>,
     pub(super) acts: Acts,
+    /// The administrators of each later state.
+    pub(super) standings: Vec<Standing>,
     /// The doubts that only root can settle.
     pub(super) stated: Vec<String>,
 }
@@ -57,7 +63,17 @@ impl Owed {
         self.bars.extend(other.bars);
         self.namings.extend(other.namings);
         other.acts.iter().for_each(|it| self.acts.follow(it));
+        self.standings.extend(other.standings);
         self.stated.extend(other.stated);
+    }
+
+    /// Owes the end of each appointment and token of the `restored` state that a later one lacks.
+    pub(crate) fn compare_administrators(&mut self, restored: &State) {
+        for act in self.standings.iter().flat_map(|it| it.ended_of(&restored.administrators)) {
+            if !self.acts.others.contains(&act) {
+                self.acts.follow(&act);
+            }
+        }
     }
 
     /// Only the bars that do not stand in `state`. It suits an undo, after which nothing is repeated.
@@ -70,7 +86,7 @@ impl Owed {
         };
         let bars = HashSet::from_iter(self.bars.iter().filter(is_lacking).cloned());
         let namings = if bars.is_empty() { HashSet::new() } else { self.namings.clone() };
-        Self { bars, namings, acts: Acts::default(), stated: self.stated.clone() }
+        Self { bars, namings, stated: self.stated.clone(), ..Self::default() }
     }
 
     /// The entries that tell a release of all this, and of some more `doubts`. A release reads the newest
@@ -97,6 +113,11 @@ impl Owed {
             let mut changes = Vec::from_iter(changes);
             changes.sort_by_cached_key(line_of);
             notes.extend(changes.chunks(CHANGES_A_NOTE).map(|it| write(LEFT_OUT, it)));
+        }
+        for Standing { locked_out, .. } in &self.standings {
+            let suspend = |it: &Name| Change::Suspend { subject: it.clone() };
+            let changes = Vec::from_iter(locked_out.iter().map(suspend));
+            notes.extend(changes.chunks(CHANGES_A_NOTE).map(|it| write(ADMINISTRATORS, it)));
         }
         notes.extend(self.acts.iter().cloned().map(act));
         notes

@@ -18,7 +18,7 @@ use super::bars::{Facts, locked_out_by};
 use super::doubts::{Authority, Findings};
 use super::lost::Removals;
 use super::names::{renamed, subject_of, subjects_in, under_all_names};
-use super::owed::{Acts, Meant, is_note};
+use super::owed::{ADMINISTRATORS, Acts, Meant, is_note};
 use super::{is_providers, is_repeat, line_of};
 
 /// Reads the entries of a hold, the newest first.
@@ -105,6 +105,15 @@ impl Review {
     }
 
     fn read_note(&mut self, note: &AuditEntry) {
+        if note.reason.as_deref() == Some(ADMINISTRATORS) {
+            let names = note.changes.iter().filter_map(locked_out_by);
+            let back = names.filter(|it| {
+                self.authority.administrators.contains(it)
+                    && !self.facts.locks_out_administrator(it)
+            });
+            self.findings.administrators.extend(back.cloned());
+            return;
+        }
         match &note.administration {
             Some(act) => self.owed_acts.follow(act),
             None if note.changes.is_empty() => {

@@ -80,8 +80,9 @@ impl Later {
         latest.follow_renames();
         let end = Reach::of(&backup)?.extend(&mut latest, archive, None);
         self.revoked = latest.revoked_certificates().to_vec();
-        state.owe(latest.owed_after(known)?);
         let is_same = latest.history().origin() == state.history().origin();
+        let after = if is_same { known } else { known.min(latest.fork_from(state)?) };
+        state.owe(latest.owed_after(after)?);
         let is_whole = is_same && end? == Some(End::Reached);
         Ok(if is_whole { backup.position() } else { Position::ZERO })
     }

@@ -197,3 +197,181 @@ async fn a_restore_carries_the_revocations_of_a_later_history_and_owes_it_its_lo
     let dialed = dialer(&stolen.tls).dial(&cluster.nodes()[0].address, Purpose::Feed).await;
     assert!(matches!(dialed, Err(LinkError::Revoked)), "{:?}", dialed.err());
 }
+
+impl Cluster {
+    /// Restores to the time before `later`, and writes that to `later.jsonl`.
+    async fn restore_to_before(&self, later: impl Future<Output = ()>) {
+        let archiver = self.archiver().await;
+        let chosen = Timestamp::now();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        later.await;
+        self.wait_for_archive().await;
+        archiver.kill();
+        let flags = format!("--replay --until {chosen} --left-out later.jsonl");
+        self.restore_from(0, &flags).await.succeeded();
+        self.wait_for_node(0).await.unwrap();
+        strike_off_unknown_servers(self, &self.nodes()[0].url).await;
+    }
+
+    async fn repeat_left_out(&self) {
+        let applied = self.inforce("apply later.jsonl --allow-unknown --lift-lockout").run().await;
+        applied.ended(3, "reached nobody");
+    }
+
+    /// Applies the one change that a release asks for, which is an `op`, and releases.
+    async fn mend_and_release(&self, op: &str) {
+        let refused = self.inforce("release").run().await;
+        refused.ended(1, &format!(r#"{{"op":"{op}""#));
+        let line = refused.stderr.lines().find_map(|it| Some(&it[it.find('{')?..])).unwrap();
+        self.inforce("apply -").feed(line).await.succeeded();
+        self.run_all(&["release"]).await;
+    }
+
+    /// Gives the store `docs` a model with these relations, which anybody or everybody may have.
+    async fn write_docs_model(&self, relations: &[String]) {
+        let users = json!({"directly_related_user_types": [{"type": "user"}, {"type": "user", "wildcard": {}}]});
+        let each = |value: serde_json::Value| {
+            serde_json::Map::from_iter(relations.iter().map(|it| (it.clone(), value.clone())))
+        };
+        let doc = json!({"type": "doc", "relations": each(json!({"this": {}})), "metadata": {"relations": each(users)}});
+        let model = json!({"op": "write_model", "store": "docs", "definition": {"schema_version": "1.1", "type_definitions": [{"type": "user"}, doc]}});
+        self.inforce("apply -").feed(&model.to_string()).await.succeeded();
+    }
+
+    /// The provider has Maria and Omar. Returns her path, and a token of the administrator `office`.
+    async fn with_office(is: &str) -> (Self, String, String) {
+        let cluster = Self::start(0).await;
+        let maria = cluster.provide_at("Users", json!({"userName": "maria"})).await;
+        cluster.provide_at("Users", json!({"userName": "omar"})).await;
+        let token = cluster.appoint("office", &format!("--read {is}")).await;
+        (cluster, maria, token)
+    }
+}
+
+#[tokio::test]
+async fn by_effect_a_token_that_a_reappointment_has_ended_is_owed() {
+    let (cluster, _, token) = Cluster::with_office("--user maria").await;
+    let later = ["admin appoint office --read --user omar", "admin appoint office --read"];
+    cluster.restore_to_before(async { _ = cluster.run_all(&later).await }).await;
+    cluster.inforce("release").run().await.ended(1, "the revocation of token");
+    cluster.run_all(&[later[0], "release"]).await;
+    assert_eq!(cluster.status_for(&token, Method::GET, "/v1/export").await, 401);
+}
+
+#[tokio::test]
+async fn by_effect_an_administrator_who_was_tied_to_a_leaver_is_owed() {
+    let (cluster, maria, token) = Cluster::with_office("--outside-directory").await;
+    let tie = "admin appoint office --read --user maria";
+    let later = async {
+        cluster.run_all(&[tie]).await;
+        cluster.provide_at(&maria, json!({"userName": "maria", "active": false})).await;
+    };
+    cluster.restore_to_before(later).await;
+    cluster.repeat_left_out().await;
+    cluster.inforce("release").run().await.ended(1, "locked out the administrator office");
+    cluster.run_all(&[tie, "release"]).await;
+    assert_eq!(cluster.status_for(&token, Method::GET, "/v1/export").await, 403);
+}
+
+#[tokio::test]
+async fn by_effect_an_administrator_whose_user_was_deleted_and_replaced_is_owed() {
+    let (cluster, maria, token) = Cluster::with_office("--user maria").await;
+    let later = async {
+        let deletion = cluster.http(0, Method::DELETE, &format!("/scim/v2/{maria}"));
+        assert_eq!(deletion.send().await.unwrap().status(), 204);
+        cluster.provide_at("Users", json!({"userName": "maria"})).await;
+    };
+    cluster.restore_to_before(later).await;
+    cluster.inforce("release").run().await.ended(1, "locked out the administrator office");
+    cluster.run_all(&["admin dismiss office", "release"]).await;
+    assert_eq!(cluster.status_for(&token, Method::GET, "/v1/export").await, 401);
+}
+
+#[tokio::test]
+async fn by_effect_an_offboarding_does_not_stand_for_the_deletion_of_a_wildcard() {
+    let cluster = Cluster::start(0).await;
+    cluster.run_all(&["store create docs"]).await;
+    cluster.write_docs_model(&["viewer".into()]).await;
+    cluster.run_all(&["grant user:* viewer doc:1 --store docs"]).await;
+    let later = async {
+        cluster.write([inforce_api::Change::RevokeAll { subject: reader("user:*").subject }]).await;
+        cluster.run_all(&["revoke user:* viewer doc:1 --store docs"]).await;
+    };
+    cluster.restore_to_before(later).await;
+    cluster.mend_and_release("delete_tuple").await;
+}
+
+#[tokio::test]
+async fn by_effect_a_long_change_is_printed_whole() {
+    let cluster = Cluster::start(0).await;
+    cluster.run_all(&["store create docs"]).await;
+    cluster.write_docs_model(&["viewer".into()]).await;
+    let relations = Vec::from_iter((0..60).map(|it| format!("viewer_{it}")));
+    cluster.restore_to_before(cluster.write_docs_model(&relations)).await;
+    cluster.mend_and_release("write_model").await;
+}
+
+#[tokio::test]
+async fn by_effect_a_user_whose_creation_spread_a_lockout_to_another_spelling_is_owed() {
+    for is_repeated in [false, true] {
+        let cluster = Cluster::start(0).await;
+        cluster.provide_at("Users", json!({"userName": "bo"})).await;
+        let suspension = inforce_api::Change::Suspend { subject: reader("ana").subject };
+        cluster.write([reader("Ana").grant(), suspension]).await;
+        let later = async {
+            for name in ["ana", "cy"] {
+                cluster.provide_at("Users", json!({"userName": name})).await;
+            }
+        };
+        cluster.restore_to_before(later).await;
+        if is_repeated {
+            cluster.repeat_left_out().await;
+            cluster.run_all(&["release"]).await;
+        } else {
+            cluster.mend_and_release("add_people").await;
+        }
+        let explained = cluster.inforce("explain Ana read ward/4").run().await.stdout;
+        assert!(explained.starts_with("denied"), "{explained}");
+    }
+}
+
+#[tokio::test]
+async fn by_effect_a_later_history_is_read_from_its_fork() {
+    let cluster = Cluster::start(0).await;
+    cluster.write([reader("bo").grant()]).await;
+    let mistakes = async {
+        for nth in 0..100 {
+            cluster.write([reader(&format!("mistake-{nth}")).grant()]).await;
+        }
+    };
+    cluster.restore_to_before(mistakes).await;
+    cluster.run_all(&["release"]).await;
+    cluster.archive_and_leave_out(&["suspend bo"]).await;
+
+    cluster.restore_from(0, "--replay").await.ended(0, "IN DOUBT");
+    cluster.inforce("release").run().await.ended(1, "a lock-out of bo");
+}
+
+#[tokio::test]
+#[should_panic(expected = "her token has outlasted her")]
+async fn known_issue_a_reappointment_in_two_steps_keeps_the_first_users_token() {
+    let (cluster, _, token) = Cluster::with_office("--user maria").await;
+    for is in ["--outside-directory", "--user omar"] {
+        cluster.run_all(&[&format!("admin appoint office --read {is}")]).await;
+    }
+    let status = cluster.status_for(&token, Method::GET, "/v1/export").await;
+    assert_eq!(status, 401, "her token has outlasted her");
+}
+
+#[tokio::test]
+#[should_panic(expected = "it advises deleting the new store")]
+async fn known_issue_a_release_takes_a_new_store_for_the_deleted_one_of_its_name() {
+    let cluster = Cluster::start(0).await;
+    cluster.run_all(&["store create docs"]).await;
+    cluster.restore_to_before(async {}).await;
+    let deletion = r#"{"op":"delete_store","store":"docs"}"#;
+    cluster.inforce("apply -").feed(deletion).await.succeeded();
+    cluster.run_all(&["store create docs"]).await;
+    let said = cluster.inforce("release").run().await.stderr;
+    assert!(!said.contains(deletion), "it advises deleting the new store");
+}
