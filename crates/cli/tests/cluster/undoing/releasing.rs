@@ -339,14 +339,17 @@ async fn by_effect_a_user_whose_creation_spread_a_lockout_to_another_spelling_is
 async fn by_effect_a_later_history_is_read_from_its_fork() {
     let cluster = Cluster::start(0).await;
     cluster.write([reader("bo").grant()]).await;
+    let mut end = None;
     let mistakes = async {
         for nth in 0..100 {
-            cluster.write([reader(&format!("mistake-{nth}")).grant()]).await;
+            end = Some(cluster.write([reader(format!("mistake-{nth}")).grant()]).await.position);
         }
     };
     cluster.restore_to_before(mistakes).await;
+    let suspension = inforce_api::Change::Suspend { subject: reader("bo").subject };
+    assert!(Some(cluster.write([suspension]).await.position) < end, "its position is used twice");
     cluster.run_all(&["release"]).await;
-    cluster.archive_and_leave_out(&["suspend bo"]).await;
+    cluster.archive_and_leave_out(&[]).await;
 
     cluster.restore_from(0, "--replay").await.ended(0, "IN DOUBT");
     cluster.inforce("release").run().await.ended(1, "a lock-out of bo");
