@@ -297,6 +297,7 @@ These pages decide nothing. They record what was run and what happened, failures
 | [Late proofs](runs/late-proofs.md) | 1,200 servers without a clock, the responder's threads, and witnesses at 150 ms |
 | [Storage, for 0.4](runs/storage-0.4.md) | the same, with kills, bad disks and restores |
 | [The scripts of known bugs, on 0.4](runs/defects-0.4.md) | all 312, the scenes that were adapted, and why large requests starve servers on a busy machine |
+| [The tests, on the way to 0.5](runs/tests-of-0.5.md) | every run of both commands and of the scripts of known bugs, and what the testers found |
 | [Starved runs](runs/starved-runs.md) | fault tests on too few cores |
 | [Suspected losses](suspected-losses.md) | what became of each lead and limit |
 | [Runs of the benchmark](runs/benchmark-runs.md) | what each commit and each setup measured |

@@ -5,8 +5,8 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 16 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
-| mended | 548 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
+| **open** | 46 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| mended | 567 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
 
@@ -151,6 +151,14 @@ A check allowed what had been revoked, had expired, or was never so.
 | [A restarted agent skipped the roll call, and allowed what a restore had revoked](restarted_agent_misses_restore.md) | mended |
 | [A lambda in loader criteria gave everybody the first user's list](sqlalchemy_lambda_keeps_first_plan.md) | mended |
 | [A wait confirmed a commit that a crash had lost before it was flushed](wait_confirms_an_unflushed_commit.md) | mended |
+| [Deleting one of two rows undid an offboarding](deleted_row_undoes_an_offboarding.md) | mended |
+| [A handle overrules an honest neighbour, and goes back](honest_neighbour_is_overruled.md) | **open** |
+| [A disk that is put back can undo a revocation](put_back_disk_grants_again.md) | **open** |
+| [A release does not wait for the feed to repeat its lost revocations](release_outruns_the_feed.md) | **open** |
+| [The repeat of a deletion was confirmed while the feed was down](repeated_commit_confirms_nothing.md) | mended |
+| [A replaced primary undid what its lagging successor had revoked](replaced_primary_wins_a_diverged_feed.md) | mended |
+| [A repeated request put a source's tuple back behind its running feed](replay_overrules_a_running_feed.md) | mended |
+| [A dump that is restored beside the feed undoes revocations](restored_dump_grants_again.md) | **open** |
 
 ## Security
 
@@ -208,8 +216,16 @@ Somebody gained or kept a right, or evaded the audit trail.
 | [A leaver's token worked again once her administrator's name was appointed as somebody else](reappointment_revives_a_leavers_token.md) | mended |
 | [An agent that restarted accepted a certificate that it had heard to be revoked](restarted_agent_forgets_a_revoked_relay.md) | mended |
 | [A restore ignored all that the archive had in a later history](restore_ignores_later_history.md) | mended |
-| [A revocation succeeded while a frozen server had not heard, if another of its name had](shared_name_hides_unheard_server.md) | mended |
+| [A revocation succeeded while a frozen server had not heard, if another of its name had](shared_name_hides_unheard_server.md) | **open** |
 | [An unread body ran as a second request, under another name](unread_body_passes_the_guard.md) | mended |
+| [A search by resource misses broken glass that changed nothing](audit_search_misses_broken_glass.md) | **open** |
+| [The header `SCRIPT_NAME` took a request to another ward](guard_passes_script_name.md) | mended |
+| [A config file's token overrides `INFORCE_TOKEN` in silence](own_token_yields_to_roots.md) | **open** |
+| [`--publish` succeeds for a directory that is no member's](publish_misses_the_member.md) | **open** |
+| [An administrator who passes to another user in two steps keeps the first one's tokens](reappointment_in_two_steps_keeps_token.md) | **open** |
+| [A repeated deletion keeps a user who has two spellings](repeated_deletion_keeps_the_user.md) | **open** |
+| [A restarted relay accepts a revoked certificate until it reaches a node](restarted_relay_forgets_revocations.md) | **open** |
+| [A request in a body passed the guard's screen](unread_body_passes_the_screen.md) | mended |
 
 ## Wrong answers
 
@@ -426,6 +442,33 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A filter that had been used before was not turned to an alias](reused_filter_tests_another_alias.md) | mended |
 | [A scoped feed applied a transaction in halves, and a barred nurse read charts in between](scoped_feed_halves_a_transaction.md) | mended |
 | [A wait succeeded while a session that its commit had taken away was still open](wait_hides_open_session.md) | mended |
+| [`audit explain` answers for a time that a restore has lost](audit_explains_the_gap.md) | **open** |
+| [After a commit, a filtered relationship had every row](commit_drops_a_loaders_filter.md) | mended |
+| [Dropping a source forgets what its rows must not give](drop_forgets_what_the_rows_may_give.md) | **open** |
+| [Deleting the row that ends last undoes an offboarding](earlier_expiry_undoes_an_offboarding.md) | **open** |
+| [Waits go wrong while a feed and its nodes are of different releases](feed_and_nodes_of_mixed_releases.md) | **open** |
+| [A failover that loses no mapped commit can still need an operator](harmless_failover_needs_an_operator.md) | **open** |
+| [A resumed import repeats a refusal whose cause is mended](import_resume_repeats_a_mended_refusal.md) | **open** |
+| [An invalid creation of an inactive user locks nobody out](invalid_creation_drops_deactivation.md) | **open** |
+| [A relationship's load went through the filtered table with no filter](loader_criteria_spare_a_secondary.md) | mended |
+| [Loader criteria spared a subclass's own table](loader_criteria_spare_a_subclass.md) | mended |
+| [A hold whose reply dies with its agent counts as an open session](lost_reply_leaves_a_phantom_session.md) | **open** |
+| [An agent of 0.4 reports an SDK of 0.5 as one of 0.3](new_sdk_passes_for_one_of_0_3.md) | **open** |
+| [An application that reloads by `exec` keeps its sessions unconfirmed](reexecuted_application_stays_unconfirmed.md) | **open** |
+| [A release advises deleting a new store that has a deleted one's name](release_advises_deleting_a_new_store.md) | **open** |
+| [A release cut the change that it told root to apply](release_cuts_its_mend.md) | mended |
+| [A release gave administrators back what the latest state had taken from them](release_misses_administrators.md) | mended |
+| [An offboarding of `user:*` hid the deletion of a wildcard from the release](release_misses_deleted_wildcard.md) | mended |
+| [A release missed that a new user had spread a lock-out to another spelling](release_misses_other_spelling.md) | mended |
+| [A release passed although the revocation of a replaced token was left out](release_misses_replaced_token.md) | mended |
+| [The repeat of an earlier suspension passed for that of a later one](release_misses_second_suspension.md) | mended |
+| [A release missed the lock-outs of a later history that was shorter](release_misses_shorter_later_history.md) | mended |
+| [A removal during a binding's copy sheds the group's blocks](removal_during_copy_sheds_block.md) | **open** |
+| [A rename lifts a block that is reached through a source's tuple](rename_lifts_block_behind_sourced_link.md) | **open** |
+| [A rename sheds a block that the feed has yet to bring](rename_outruns_a_committed_block.md) | **open** |
+| [A reset of PostgreSQL's statistics passed for a crash](reset_statistics_fail_every_wait.md) | mended |
+| [A copy went on after its destination was revoked](revoked_destination_keeps_copying.md) | mended |
+| [The undo of a first binding sheds the blocks of later leavers](undo_of_binding_sheds_blocks.md) | **open** |
 
 ## Crashes and hangs
 
@@ -500,6 +543,7 @@ A node, a server or a client crashed, hung, filled its memory or never recovered
 | [One row that named a hidden group stopped a scoped feed for good](hidden_group_stops_the_feed.md) | mended |
 | [A refusal cost 7 times an answer, so refusing workers starved the caches that they waited for](refusals_starve_their_cache.md) | mended |
 | [When nodes thawed, every cache sealed its notice again, and a crowded machine refused](thaw_makes_every_cache_seal_again.md) | mended |
+| [Supplying or binding a source's relation stops its feed](supplied_relation_stops_the_feed.md) | **open** |
 
 ## Time and recovery
 
@@ -628,6 +672,11 @@ A promise about time or recovery was broken.
 | [Node's client counted its own delay against the node, and sent writes twice](node_client_counts_its_own_delay.md) | mended |
 | [A server that is renamed after a crash stays missing](renamed_server_stays_missing.md) | **open** |
 | [A write waited 1.7 s for a session whose agent had died](write_outwaits_a_dead_agents_session.md) | mended |
+| [Without a clock, a check waits for as long as a clogged line takes](clogged_line_blocks_checks.md) | **open** |
+| [The guard took a nurse's note for a request](guard_rejects_plain_notes.md) | mended |
+| [Loader criteria refused queries that had been exact](loader_criteria_refuse_sound_queries.md) | mended |
+| [A revoked server is still awaited when a relay is revoked](revoked_server_stays_unheard.md) | **open** |
+| [Grants that expire one after another keep a list from being answered](steady_expiries_starve_a_list.md) | **open** |
 
 ## Changed tests
 
@@ -674,6 +723,8 @@ They name a test as it was called then, so a replaced one is no longer in the tr
 - [Release 0.3's programs are no longer served](changed-tests/release-0.3-goes.md)
 - [The release that judges by effect](changed-tests/release-by-effect.md)
 - [Changed tests: waits and failovers](changed-tests/waits.md)
+- [Changed tests: the second fixes of bodies and loader criteria](changed-tests/bodies-and-criteria.md)
+- [The fixes of 0.5: a second reading](changed-tests/second-reading-of-0.5.md)
 
 ## Adding a page
 
