@@ -19,7 +19,8 @@ impl Replay {
             let [ours, theirs] = [&ours, &theirs].map(|it| last_by(it, position).map(mark));
             ours.is_none() || ours == theirs
         };
-        let (mut shared, mut most) = (0, ours.position().min(theirs.position()).0);
+        let mut shared = 0;
+        let mut most = ours.position().min(theirs.position()).0;
         while shared < most {
             let middle = shared + (most - shared).div_ceil(2);
             if is_shared(Position(middle)) {
