@@ -5,7 +5,7 @@ Those attacks lost acknowledged changes and got stale answers. Each bug has a pa
 
 | state | pages | means |
 | --- | --- | --- |
-| **open** | 46 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
+| **open** | 49 | The bug is still there, in whole or in part. [The README](../../README.md#known-issues) says how to avoid it, and names the test that shows it, or says that none does. |
 | mended | 567 | It was fixed after `2b091fcb`, and a test holds the fix. Its page says what remains, if anything does. |
 | mended earlier | 5 | It showed at `9aaba775`, and `2b091fcb` had fixed it. |
 | no bug | 4 | The behaviour is right, for the reason given. |
@@ -469,6 +469,8 @@ A check, a receipt, a command, an import or a feed of changes said or did someth
 | [A reset of PostgreSQL's statistics passed for a crash](reset_statistics_fail_every_wait.md) | mended |
 | [A copy went on after its destination was revoked](revoked_destination_keeps_copying.md) | mended |
 | [The undo of a first binding sheds the blocks of later leavers](undo_of_binding_sheds_blocks.md) | **open** |
+| [After a commit, a relationship goes back to the first filter that its session had](commit_brings_back_an_older_plan.md) | **open** |
+| [During a hold, a running feed undoes root's removals at once, and can keep the release from passing](feed_undoes_a_removal_during_a_hold.md) | **open** |
 
 ## Crashes and hangs
 
@@ -677,6 +679,7 @@ A promise about time or recovery was broken.
 | [Loader criteria refused queries that had been exact](loader_criteria_refuse_sound_queries.md) | mended |
 | [A revoked server is still awaited when a relay is revoked](revoked_server_stays_unheard.md) | **open** |
 | [Grants that expire one after another keep a list from being answered](steady_expiries_starve_a_list.md) | **open** |
+| [A healthy cache went without a lease beside a slow leader and a node that had just restarted](cache_waits_beside_a_slow_leader.md) | **open** |
 
 ## Changed tests
 

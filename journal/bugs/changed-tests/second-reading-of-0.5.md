@@ -85,3 +85,5 @@ Each of the 431 edits of the 412 mutants matches exactly once, as did the 429 of
 - The script of CI and a second packing are mended.
 - The second name of 0.4's last region does stay, but its memory does not: a region's pages are given back when it is closed, whatever names it has.
 - The other rows stand.
+
+A third reader judged these and [the second fixes of bodies and loader criteria](bodies-and-criteria.md). All are as strict or stricter but `a_body_that_only_speaks_of_requests_passes`, which is new in this release. It no longer demands that a body passes byte by byte, so a harmless note can get a 400 by where its packets end.
