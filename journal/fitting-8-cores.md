@@ -2,7 +2,7 @@
 
 **Decision.** `cargo xtask test` compiles less, runs tests twice as densely, and computes in the gaps that they leave. What still would not end in time is `cargo xtask test --wide`, for 32 cores. No test's limit, timing, workload or seed has changed.
 
-**Status: stands.** The aim was 55 minutes on a new machine and 40 on one that has built before. **Both are missed.** [The runs](runs/tests-of-0.5.md) have the times.
+**Status: stands.** The aim was 55 minutes on a new machine and 40 on one that has built before. **The second is missed, at 44.5, and the first is not measured.** We filled the cache in parts, beside other work. Its builds should add 15 to 20 minutes, which would miss that too. [The runs](runs/tests-of-0.5.md) have the times.
 
 ## The problem
 

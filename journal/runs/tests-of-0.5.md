@@ -7,6 +7,7 @@ Every run is here, the failed ones too.
 | run | result |
 | --- | --- |
 | the first fixes, in a tree without `target/` | Stopped after 47 minutes, with most cluster tests still to come. The builds took 21.5 minutes. Other builds and tests shared the machine. Three stages failed, as below. |
+| `e67c6fda`, in a fresh clone, with a full cache | All 43 stages passed, in 44.5 minutes. The builds took 12.4. |
 
 - `tidy`: a link to a page that was not yet written.
 - `verify-no-clock` broke `Available` once: a check waited 325 ms, against 300. Its server had not restarted. In that second, commits took up to 64 ms and queues 154 ms at every node, while we were deleting 18 GB from the same disk.
